@@ -201,7 +201,7 @@ func (x *Exchange) prepend(ctx context.Context, address string, records []store.
 		return x.store.Prepend(ctx, records, nil)
 	}
 	return x.store.Prepend(ctx, records, func(ctx context.Context, targets []chunk.Addr) (*store.Lease, error) {
-		return fetcher{Exchange: x, addresses: []string{address}, ofThePast: true}.obtain(ctx, targets)
+		return fetcher{Exchange: x, addresses: []string{address}}.obtainOld(ctx, targets)
 	})
 }
 

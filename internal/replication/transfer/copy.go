@@ -368,6 +368,7 @@ func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (e
 		if root, err = c.applyBundle(ctx, packed); err == nil {
 			c.addCommit(ctx, root)
 			c.progress.add(uint64(len(packed)))
+			c.watchdog.restart()
 			last = root
 		}
 	}

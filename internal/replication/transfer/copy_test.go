@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -146,6 +148,40 @@ func TestAVoterTakesTheCommitsOfItsOldLogAsACopy(t *testing.T) {
 	require.NoError(t, p.client.Backfill(t.Context(), p.address, 0))
 	p.requireWhole(t, old)
 	require.Less(t, p.client.Received(), uint64(1<<20))
+}
+
+// frozenDisk holds up the creation of files once it has a thaw to wait for.
+type frozenDisk struct {
+	disk.FS
+	thaw atomic.Pointer[chan struct{}]
+}
+
+func (d *frozenDisk) Create(name string) (disk.File, error) {
+	if thaw := d.thaw.Load(); thaw != nil {
+		<-*thaw
+	}
+	return d.FS.Create(name)
+}
+
+func TestAVoterLeavesASourceOfItsOldLogWhoseDiskStalls(t *testing.T) {
+	transfer.ShortenPastPatience(t, time.Second)
+	p, frozen, thaw := newPair(t), &frozenDisk{FS: disktest.Memory()}, make(chan struct{})
+	p.from = openStoreWith(t, store.Options{FS: frozen, Format: chunktest.Format{}})
+	p.address = serve(t, p.cluster.Node(t, "stalled", status.Primary), p.from)
+	p.to = openStoreWith(t, store.Options{FS: disktest.Memory(), Format: chunktest.Format{}, KeepHistory: true})
+	p.client = newExchange(t, p.credentials, p.to, chunktest.Format{})
+	old, other := p.scatter(t), p.graph.Tree(chunktest.Shape{LeafSize: 100})
+	p.point(t, other)
+	p.resync(t, other.Root)
+
+	frozen.thaw.Store(&thaw)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	err := p.client.Backfill(ctx, p.address, 0)
+	close(thaw)
+	require.ErrorContains(t, err, "gives none of the old commits")
+	require.NoError(t, p.client.Backfill(t.Context(), serve(t, p.cluster.Node(t, "sound", status.Primary), p.from), 0))
+	p.requireWhole(t, old)
 }
 
 func TestASalvageOfTheLogKeepsWhatCameInTimeAndTheNextGoesOn(t *testing.T) {

@@ -60,6 +60,7 @@ type fetcher struct {
 	hops      byte
 	// ofThePast is for commits that no ref may reach, and so no first copy.
 	ofThePast bool
+	watchdog  watchdog
 }
 
 // from lists the nodes to ask, the best first.
@@ -144,7 +145,9 @@ func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader
 		if err := p.stage.Fill(ctx, wanted, supplier); err != nil {
 			return nil, err
 		}
+		p.watchdog.pause()
 		lease, err := p.stage.Admit(ctx, roots)
+		p.watchdog.restart()
 		missing, isMissing := errors.AsType[*chunk.MissingError](err)
 		if !isMissing {
 			p.progress.note(p.pulled.Load(), err == nil)
@@ -158,6 +161,7 @@ func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader
 // took counts bytes that have reached the stage, and saves the stage if that is due.
 func (p *pull) took(ctx context.Context, bytes int) error {
 	p.progress.note(p.pulled.Add(uint64(bytes)), false)
+	p.watchdog.restart()
 	last, now := p.saved.Load(), int64(time.Since(p.began))
 	p.worked.Store(now)
 	if !p.resumable || time.Duration(now-last) < saveInterval || !p.saved.CompareAndSwap(last, now) {

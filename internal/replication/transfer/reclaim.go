@@ -76,7 +76,7 @@ func (x *Exchange) reclaim(ctx context.Context, addresses []string, hops byte, f
 		return err
 	}
 	slices.Reverse(lacked)
-	from := fetcher{Exchange: x, addresses: append([]string{}, addresses...), hops: hops, ofThePast: true}
+	from := fetcher{Exchange: x, addresses: append([]string{}, addresses...), hops: hops}
 	copyAll := func(ctx context.Context) error {
 		for size := 1; len(lacked) > 0; size = min(2*size, maxBatch, len(lacked)) {
 			if err := from.obtainAny(ctx, lacked[:size]); err != nil {
@@ -98,7 +98,7 @@ func (f fetcher) obtainAny(ctx context.Context, targets []chunk.Addr) error {
 	if err != nil || len(targets) == 0 {
 		return err
 	}
-	lease, err := f.obtain(ctx, targets)
+	lease, err := f.obtainOld(ctx, targets)
 	lease.Release()
 	if err != nil {
 		f.dropUnfinished(context.WithoutCancel(ctx))

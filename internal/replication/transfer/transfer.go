@@ -55,17 +55,19 @@ type Exchange struct {
 	spareBeforeHistory atomic.Int64
 
 	// steering is held to replace the sources.
-	steering   sync.Mutex
-	sources    atomic.Pointer[sources]
-	nearest    atomic.Pointer[string]
-	keepers    atomic.Pointer[[]string]
-	sessions   sessions
-	nearby     nearby
-	flights    flights
-	stalls     stalls
-	depot      depot
-	backlog    backlog
-	progress   progress
+	steering sync.Mutex
+	sources  atomic.Pointer[sources]
+	nearest  atomic.Pointer[string]
+	keepers  atomic.Pointer[[]string]
+	sessions sessions
+	nearby   nearby
+	flights  flights
+	stalls   stalls
+	depot    depot
+	backlog  backlog
+	progress progress
+	// pastStalls counts the fetches that pastPatience has ended.
+	pastStalls atomic.Uint32
 	siblings   siblings
 	rightOfWay rightOfWay
 	// brought is raised when a shipment or the backlog has yielded chunks.
