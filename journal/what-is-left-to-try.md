@@ -14,7 +14,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 ## No claim that a fix is impossible
 
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
-- The five delays that have no test: none has an expected failure, and none gives a wrong answer.
 
 ## The argument holds
 

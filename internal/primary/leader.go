@@ -90,7 +90,7 @@ func (l *leadership) leading(f func(t *term)) error {
 			began: time.Now(), tracker: roster.NewTracker(now), voters: map[string]voterStatus{}, rollCalls: map[string]*rollCall{},
 		}
 		earlier, _ := l.routing.news()
-		l.term.tracker.Inherit(earlier.Absences, earlier.at.Sub(l.opened))
+		l.term.tracker.Inherit(earlier.Absences, earlier.Departed, earlier.at.Sub(l.opened))
 	}
 	l.term.standing, l.term.roster, l.term.now = s, l.seat.roster(), now
 	f(l.term)
@@ -106,7 +106,7 @@ func (l *leadership) sendBulletin() {
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
 			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !l.seat.hasHeard(),
-			RollCalls: t.listRollCalls(),
+			Departed: t.tracker.Departed(t.now), RollCalls: t.listRollCalls(),
 		}
 		if news.Hearing {
 			news.Missing = l.missingWitnesses(t)
@@ -296,6 +296,9 @@ func (l *leadership) keepFloor(ctx context.Context) {
 				last, t.hasNewRelay = t.now, false
 			}
 		})
+		if len(progress.Departures) > 0 { // the next leader must know of them once they are out of the roster
+			l.sendBulletin()
+		}
 		if due {
 			progress.MinHistory = max(progress.MinHistory, l.roomyHistory())
 			l.seat.order(ctx, command.Order{Progress: &progress}) // if it is lost, the next one makes up for it

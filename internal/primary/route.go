@@ -21,8 +21,9 @@ const maxAnnounced = 32
 type bulletin struct {
 	protocol.NameConflicts
 	Distributors []protocol.Distributor `cbor:"Feeders"`
-	// Absences are for the next leader.
+	// Absences and Departed are for the next leader.
 	Absences []roster.Absence `cbor:",omitempty"`
+	Departed time.Duration    `cbor:",omitempty"`
 	// Taken is how far most relays have the data. See roster.Brake.
 	Taken reflog.Position `cbor:",omitempty"`
 	// Hearing says that the leader has just started, and still waits for followers' reports.

@@ -9,7 +9,7 @@
 
 **Cause.** The new leader had not heard the goodbye, and took the replica for one that was cut off.
 
-**Fix.** It reads the goodbye from the roster.
+**Fix.** It reads the goodbye from the roster. The opposite gap is closed too: a leader tells the next when a joined replica that has left last served.
 
 **Test.** `TestANewLeaderKnowsThatAFollowerWhichSaidGoodbyeServesNoMore`, seen to fail.
 

@@ -130,10 +130,18 @@ func (t *Tracker) ServingSince(r *Roster, since, now time.Duration) []string {
 			names = append(names, m.Name)
 		}
 	}
-	if t.departedServing > max(since, 0) {
+	if t.departedServing != 0 && t.departedServing > since {
 		names = append(names, "a replica that has left")
 	}
 	return names
+}
+
+// Departed says how long ago a member that has left the roster may last have answered a read, or is zero if none has.
+func (t *Tracker) Departed(now time.Duration) time.Duration {
+	if t.departedServing == 0 {
+		return 0
+	}
+	return max(now-t.departedServing, 1)
 }
 
 // departures lists the transient members that are gone. It also forgets what was heard from those that the roster has
@@ -201,8 +209,11 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 }
 
 // Inherit takes the Absences that an earlier leader listed at madeAt. They serve the status, and decide nothing about
-// names or holds.
-func (t *Tracker) Inherit(absences []Absence, madeAt time.Duration) {
+// names or holds. departed is its Departed.
+func (t *Tracker) Inherit(absences []Absence, departed, madeAt time.Duration) {
+	if departed != 0 {
+		t.departedServing = madeAt - departed
+	}
 	for _, a := range absences {
 		t.inherited[a.Name] = heard{at: madeAt - a.Age, Report: protocol.Report{Status: status.Node{
 			State: status.Stale, Staleness: -1,

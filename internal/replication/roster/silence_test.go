@@ -76,7 +76,7 @@ func TestSilenceOutlastsElections(t *testing.T) {
 		l.pass(20)
 		absences := l.tracker.Absences(&l.Roster, l.now)
 		l.tracker = NewTracker(l.now)
-		l.tracker.Inherit(absences, l.now)
+		l.tracker.Inherit(absences, 0, l.now)
 	}
 	members, problems := l.tracker.Describe(&l.Roster, l.Limits, l.now)
 	require.Equal(t, 40*time.Second, members[0].Age)
@@ -128,7 +128,7 @@ func TestANewLeaderKnowsTheAddressOfARelayThatItHasNotHeard(t *testing.T) {
 
 	l.Members[0].Durable = 7
 	heir := NewTracker(l.now)
-	heir.Inherit([]Absence{{Name: "relay", Age: time.Minute}}, l.now)
+	heir.Inherit([]Absence{{Name: "relay", Age: time.Minute}}, 0, l.now)
 	members, _ = heir.Describe(&l.Roster, l.Limits, l.now)
 	require.Equal(t, self.Peer, members[0].Peer, "the last leader had found it silent")
 	require.EqualValues(t, 7, members[0].Durable)
@@ -338,6 +338,11 @@ func TestAFollowerCountsAsServingUntilItIsTooStaleOrHasStopped(t *testing.T) {
 	require.Equal(t, []string{"silent", "stopped", "a replica that has left"}, l.tracker.ServingSince(&l.Roster, goodbye-1, l.now))
 	require.Equal(t, []string{"silent"}, l.tracker.ServingSince(&l.Roster, goodbye+time.Minute, l.now))
 	require.Empty(t, l.tracker.ServingSince(&l.Roster, goodbye+time.Minute+protocol.Silence, l.now))
+
+	next := NewTracker(l.now)
+	next.Inherit(nil, l.tracker.Departed(l.now), l.now)
+	require.Contains(t, next.ServingSince(&l.Roster, goodbye-1, l.now), "a replica that has left")
+	require.NotContains(t, next.ServingSince(&l.Roster, goodbye, l.now), "a replica that has left")
 }
 
 func TestANewLeaderKnowsThatAFollowerWhichSaidGoodbyeServesNoMore(t *testing.T) {
@@ -347,6 +352,6 @@ func TestANewLeaderKnowsThatAFollowerWhichSaidGoodbyeServesNoMore(t *testing.T) 
 	absences := l.tracker.Absences(&l.Roster, l.now)
 	l.tracker = NewTracker(l.now)
 	l.tracker.UsualLimit = time.Minute
-	l.tracker.Inherit(absences, l.now)
+	l.tracker.Inherit(absences, 0, l.now)
 	require.Empty(t, l.tracker.ServingSince(&l.Roster, l.now-time.Second, l.now))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -264,6 +265,22 @@ func TestOnlyATreeUnderAUnicodeCollationIsReadWholeAndOnlyOnce(t *testing.T) {
 		require.Len(t, f.changesBetween(base, s.flush()), 1)
 		require.Less(t, counted.gets.Load(), int64(60), "of about 500 nodes, under %s", collation)
 	}
+}
+
+func TestTheFirstSearchAfterAStartReadsLittleOfATreeThatWasChecked(t *testing.T) {
+	f := newFixture(t)
+	names := persianNames(rand.New(rand.NewPCG(1, 1)), 20_000, 1<<30)
+	base := f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names)
+	counted := &countedChunks{ReadWriter: f.chunks}
+	f.store.Chunks = counted
+	for range 2 {
+		f.restart()
+		counted.gets.Store(0)
+		require.Equal(t, "7", f.open(base).ask("SELECT id FROM t WHERE name = '"+names[7]+"'"))
+	}
+	knownbug.Open(t, "first-search-reads-whole-index", "is read again", func(t require.TestingT) {
+		require.Less(t, counted.gets.Load(), int64(30), "the tree is read again")
+	})
 }
 
 // A search passes over the odd keys only of those collations that it takes to order texts otherwise than keys.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -46,10 +47,14 @@ func inRegion(t *testing.T, spares []string, do func(r *region)) {
 }
 
 func inRegionBoundBy(t *testing.T, maxStaleness time.Duration, spares []string, do func(r *region)) {
+	inRegionListing(t, maxStaleness, append([]string{"own"}, spares...), do)
+}
+
+func inRegionListing(t *testing.T, maxStaleness time.Duration, upstreams []string, do func(r *region)) {
 	t.Parallel()
 	nodes := []Placement{relay("east", "voter0"), relay("west", "voter0"), relay("own", "voter0")}
 	for i := range regionReplicas {
-		nodes = append(nodes, replica(fmt.Sprint("replica", i), append([]string{"own"}, spares...)...))
+		nodes = append(nodes, replica(fmt.Sprint("replica", i), upstreams...))
 	}
 	for i := 2; i < len(nodes); i++ {
 		nodes[i].Region = 1
@@ -225,6 +230,18 @@ func TestTheCopiesThatEnterARegionDoNotGrowWithItsReplicas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplicasWhoseHomeIsInAnotherRegionShareACopy(t *testing.T) {
+	var copies float64
+	inRegionListing(t, 30*time.Second, []string{"east"}, func(r *region) {
+		r.relay.crash(false)
+		r.write(middlingCommit, 0.02, 5*time.Second)
+		copies = r.write(middlingCommit, 0.02, 10*time.Second)
+	})
+	knownbug.Open(t, "far-home-multiplies-the-copies", "copies cross", func(t require.TestingT) {
+		require.Less(t, copies, 2.2, "too many copies cross the link")
+	})
 }
 
 func TestAFarSpareHidesAPauseOfTheRelayFromAllReplicas(t *testing.T) {
