@@ -66,3 +66,24 @@ func TestABinaryKeyTakesSeveralEqualities(t *testing.T) {
 		asked(ids+"x'ffff' <=> k AND x'ffff' = k", "2"),
 	)
 }
+
+func TestBytesWinOverComputedConstantsAndMembers(t *testing.T) {
+	compattest.Run(t, []string{
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET @b = BINARY 'AB'",
+		"CREATE TABLE t (s VARCHAR(9), e ENUM('ab'), b VARBINARY(9)) COLLATE utf8mb4_0900_ai_ci", "INSERT INTO t VALUES ('AB', 'ab', 'AB')",
+	},
+		asked("SELECT UPPER('ab') = x'6162', (SELECT 'AB') IN (x'6162', 'q'), UPPER(s) = x'6162' FROM t", "0,0,1"),
+		asked("SELECT e = @b, e = BINARY 'ab', e IN (BINARY 'AB', 'q'), NULLIF(e, b), e = x'4142' FROM t", "0,1,0,ab,1"),
+		compattest.Case{Query: "ALTER TABLE t ADD CHECK (e <> BINARY 'AB')", Want: "error: 1235", Refused: true})
+}
+
+func TestADocumentIsANumberBetweenNumbersAndRefusedBesideTextsAndBytes(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (j JSON, b VARBINARY(9), v INT AS (j->'$.n' BETWEEN 2 AND 20))",
+		`INSERT INTO t (j, b) VALUES ('{"n": "15", "id": 9007199254740993}', '15')`,
+	},
+		asked("SELECT j->'$.n' BETWEEN 2 AND 20, v, j->'$.id' BETWEEN 0 AND 9007199254740992 FROM t", "1,1,0"),
+		asked("SELECT j->'$.n' >= '1' AND j->'$.n' <= '2', j->>'$.n' BETWEEN '1' AND '2' FROM t", "1,1"),
+		compattest.Case{Query: "DELETE FROM t WHERE j->'$.n' BETWEEN '1' AND '2'", Want: "error: 1235", Refused: true},
+		compattest.Case{Query: "SELECT j->'$.n' > b FROM t", Want: "error: 1235", Refused: true})
+}

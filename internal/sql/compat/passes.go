@@ -50,6 +50,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		typing.BitLiterals(),
 		functions.DateArithmetic(),
 		functions.DateCasts(),
+		typing.DocumentBounds(),
 		typing.DateComparison(),
 		typing.ExpressionIndexes(),
 		typing.FittedConstants(),

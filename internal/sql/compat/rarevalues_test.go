@@ -236,3 +236,12 @@ func TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre(t *testing.T) {
 		asked("SELECT IFNULL(f, 0) FROM t UNION ALL SELECT 'x'", long+"; x"),
 		compattest.Case{Query: "SELECT CONCAT(x) FROM (SELECT IF(id, IFNULL(f, 0), f) AS x FROM t) d", Want: "error: 1235", Refused: true})
 }
+
+func TestEachBranchAmongFloatsIsSpeltByItself(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (f FLOAT, d DOUBLE, price FLOAT(7,3), v TEXT AS (CONCAT(IF(f = 0, f, price))))",
+		"INSERT INTO t (f, d, price) VALUES (0.1, 0.1, 1.5)", "CREATE TABLE u (f FLOAT, d DOUBLE)", "INSERT INTO u VALUES (0.1, 0.1)",
+	},
+		asked("SELECT CONCAT(IF(f = 0, f, price)), v FROM t", "1.500,1.500"),
+		asked("SELECT CONCAT(IF(d, 1.50, d)), CONCAT(CASE WHEN d THEN f ELSE d END) FROM u", "1.50,0.1"))
+}

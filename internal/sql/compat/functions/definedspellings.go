@@ -97,16 +97,19 @@ func (c *FormulaCall) overCounts(ctx *sql.Context, round func(*sql.Context, sql.
 	return c.WithChildren(ctx, args...)
 }
 
-// betweenDigits has bytes beside a number read as its digits.
+// betweenDigits has bytes beside a number read as its digits, and a document as a number.
 func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Expression, err error) {
 	operands := between.Children()
 	isNumber := func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) }
-	isBytes := func(e sql.Expression) bool { return scalar.IsBytes(e.Type(ctx)) && !scalar.IsLiteralValue(e) }
-	if !slices.ContainsFunc(operands, isNumber) || !slices.ContainsFunc(operands, isBytes) {
+	isLong := func(e sql.Expression) bool { return e.Type(ctx) == types.Int64 || e.Type(ctx) == types.Uint64 } // which a sum would round
+	isMisread := func(e sql.Expression) bool {
+		return scalar.IsBytes(e.Type(ctx)) && !scalar.IsLiteralValue(e) || types.IsJSON(e.Type(ctx)) && !slices.ContainsFunc(operands, isLong)
+	}
+	if !slices.ContainsFunc(operands, isNumber) || !slices.ContainsFunc(operands, isMisread) {
 		return nil, nil
 	}
 	for i, operand := range operands {
-		if isBytes(operand) {
+		if isMisread(operand) {
 			if operands[i], err = BuiltIn(ctx, Operators[sqlparser.PlusStr].Names, operand, whole(0)); err != nil {
 				return nil, err
 			}

@@ -8,7 +8,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -86,6 +88,12 @@ func checkBytes(ctx *sql.Context, defined sql.Expression) (refusal error) {
 func refuseBytes(ctx *sql.Context, operation string, compared []sql.Expression, collation sql.CollationID) error {
 	isBytes := func(e sql.Expression) bool {
 		return e != nil && !plantree.IsOfType[*expression.Literal](e) && scalar.IsBytes(e.Type(ctx))
+	}
+	if collation == sql.Collation_binary && operation != "like" && slices.ContainsFunc(compared, func(e sql.Expression) bool {
+		return e != nil && coerce.IsMember(e.Type(ctx)) && scalar.IsLenient(types.CreateLongText(scalar.TextCollation(e.Type(ctx))))
+	}) {
+		return hook.Unsupported("a table's definition would seek bytes among the members of an ENUM or a SET, and a query compares " +
+			"their bytes; CAST the column AS BINARY")
 	}
 	if collation == sql.Collation_binary || areAlike(operation, collation, sql.Collation_Default) || !slices.ContainsFunc(compared, isBytes) {
 		return nil

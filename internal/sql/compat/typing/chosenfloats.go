@@ -173,9 +173,12 @@ func (c chosenFloats) asDouble(ctx *sql.Context, number sql.Expression, cast fun
 
 // areSpeltBy reports whether an expression makes a text of a child that is such a float, or may give one.
 func (c chosenFloats) areSpeltBy(ctx *sql.Context, e sql.Expression, child int) bool {
-	if number := e.Children()[child]; c.of(ctx, number) == notChosen || !e.Resolved() || number.Type(ctx) != types.Float32 {
-		return false
-	}
+	number := e.Children()[child]
+	return c.of(ctx, number) != notChosen && e.Resolved() && number.Type(ctx) == types.Float32 && spellsChild(ctx, e, child)
+}
+
+// spellsChild reports whether an expression makes a text of a child that is a number.
+func spellsChild(ctx *sql.Context, e sql.Expression, child int) bool {
 	switch e := e.(type) {
 	case sql.WindowAdaptableExpression:
 	case sql.FunctionExpression:

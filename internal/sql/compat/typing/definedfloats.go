@@ -29,6 +29,8 @@ const (
 	placedAsSeconds
 	// branchesAsText is an IF or a CASE, whose results keep their own places only in a query.
 	branchesAsText
+	// someBranchesAsText is the same where not all results have places.
+	someBranchesAsText
 )
 
 // SpellFloatsAsInQuery takes the columns of the definition's table.
@@ -39,6 +41,9 @@ func SpellFloatsAsInQuery(ctx *sql.Context, columns sql.Schema, defined sql.Expr
 			return writtenAsDouble(ctx, number)
 		}
 		text, err := textsOfBranches(ctx, number)
+		if err == nil && use == someBranchesAsText { // of which one may be chosen
+			text, _, err = SpellFloatsAsInQuery(ctx, columns, text)
+		}
 		if err != nil || use != placedAsSeconds {
 			return text, err
 		}
@@ -98,7 +103,9 @@ func (p floatPlaces) restate(
 func (p floatPlaces) useOf(ctx *sql.Context, e sql.Expression, child int) floatUse {
 	number := e.Children()[child]
 	if _, known := p.ofFloat(ctx, number); !known {
-		if (chosenFloats{}).areSpeltBy(ctx, e, child) {
+		if p.hasSomePlaces(ctx, number) && spellsChild(ctx, e, child) {
+			return someBranchesAsText
+		} else if (chosenFloats{}).areSpeltBy(ctx, e, child) {
 			return chosenAsText
 		}
 		return agreedUse

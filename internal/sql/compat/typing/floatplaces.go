@@ -106,6 +106,11 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		}
 	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
 		*plan.UpdateSource, *plan.Set:
+		if len(p) == 0 && slices.ContainsFunc(plantree.ExpressionsOf(n), func(e sql.Expression) bool {
+			return plantree.HasPart(ctx, e, func(part sql.Expression) bool { return p.hasSomePlaces(ctx, part) })
+		}) {
+			p[math.MaxUint16] = placedColumn{} // since nothing is mended while p is empty
+		}
 		if len(p) > 0 || slices.ContainsFunc(plantree.ExpressionsOf(n), func(e sql.Expression) bool {
 			return plantree.HasPart(ctx, e, plantree.IsOfType[*plan.Subquery])
 		}) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -48,6 +50,8 @@ func (p floatPlaces) withTextsAt(
 				text = cmp.Or(p.speltByBranches(ctx, children[i]), text)
 			}
 			children[i], same = text, transform.NewTree
+		} else if p.hasSomePlaces(ctx, children[i]) && isText(i) && !plantree.IsOfType[*aggregation.GroupConcat](e) && !hook.IsDefining(ctx) {
+			children[i], same = p.speltByBranches(ctx, children[i]), transform.NewTree
 		}
 	}
 	if same == transform.SameTree {
@@ -66,7 +70,26 @@ func (p floatPlaces) spelt(ctx *sql.Context, number sql.Expression, places int) 
 // speltByBranches gives each result of an IF or a CASE its own places. It is nil for any other expression.
 func (p floatPlaces) speltByBranches(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return withResults(ctx, e, func(result sql.Expression) sql.Expression {
-		places, _ := p.of(ctx, result)
-		return cmp.Or(p.speltByBranches(ctx, result), p.spelt(ctx, result, places))
+		if text := p.speltByBranches(ctx, result); text != nil {
+			return text
+		} else if places, known := p.of(ctx, result); known {
+			return p.spelt(ctx, result, places)
+		}
+		return scalar.CastTo(result, types.LongText)
 	})
+}
+
+// hasSomePlaces picks an IF or a CASE between floats without places, and numbers that are spelt otherwise by themselves.
+func (p floatPlaces) hasSomePlaces(ctx *sql.Context, e sql.Expression) (found bool) {
+	if !plantree.IsOfType[*function.If](e) && !plantree.IsOfType[*expression.Case](e) || !e.Resolved() || !types.IsFloat(e.Type(ctx)) {
+		return false
+	}
+	withResults(ctx, e, func(result sql.Expression) sql.Expression {
+		_, known := p.ofFloat(ctx, result)
+		found = found || known || types.IsDecimal(result.Type(ctx)) || types.IsFloat(result.Type(ctx)) && result.Type(ctx) != e.Type(ctx) ||
+			p.hasSomePlaces(ctx, result)
+		return result
+	})
+	_, known := p.ofFloat(ctx, e)
+	return found && !known
 }

@@ -130,8 +130,7 @@ func hexBeside(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 		return marked.Expression
 	}
 	bytes, _ := literal.Value().([]byte)
-	tiesWithText := plantree.IsOfType[*expression.Literal](other) && !hook.IsDefining(ctx) // and then bytes win
-	if types.IsTextOnly(other.Type(ctx)) && utf8.Valid(bytes) && !tiesWithText &&
+	if types.IsTextOnly(other.Type(ctx)) && utf8.Valid(bytes) && !mayOutrank(ctx, other) &&
 		scalar.TextCollation(other.Type(ctx)).CharacterSet() == sql.CharacterSet_utf8mb4 { // whose collation it takes
 		return expression.NewLiteral(string(bytes), types.CreateLongText(scalar.TextCollation(other.Type(ctx))))
 	}
@@ -142,4 +141,14 @@ func hexBeside(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 		binary.BigEndian.Uint64(slices.Concat(make([]byte, 8-len(bytes)), bytes)),
 		types.Uint64,
 	)
+}
+
+// mayOutrank reports whether bytes may win over a text, as they do over any that has no column's collation. Package derive
+// decides that. In a table's definition they always yield.
+func mayOutrank(ctx *sql.Context, text sql.Expression) bool {
+	switch hook.StatementOf(ctx).(type) {
+	case nil, *sqlparser.DDL, *sqlparser.AlterTable:
+		return false
+	}
+	return !hook.IsDefining(ctx) && !plantree.IsOfType[*expression.GetField](text)
 }

@@ -1,0 +1,57 @@
+package typing
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+)
+
+// MySQL does not compare documents as such in BETWEEN: beside a number each is a number, and otherwise its text, with the
+// quotes. And it puts bytes after all documents, where the engine reads them as one. The last two are refused, since
+// whoever writes them means neither.
+func DocumentBounds() hook.Correction {
+	return hook.Correction{Name: "documentbounds", Plan: overConditions(boundDocuments), PlansSimpleWrites: true}
+}
+
+func boundDocuments(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	var operands []sql.Expression
+	switch e.(type) {
+	case *expression.Between, expression.Comparer:
+		operands = e.Children()
+	}
+	has := func(is func(sql.Type) bool) bool {
+		return slices.ContainsFunc(operands, func(operand sql.Expression) bool { return is(operand.Type(ctx)) })
+	}
+	if len(operands) == 0 || !e.Resolved() || !has(types.IsJSON) || has(scalar.IsMoment) {
+		return e, transform.SameTree, nil
+	}
+	between, isBetween := e.(*expression.Between)
+	switch {
+	case isBetween && has(types.IsFloat):
+		return castChildren(ctx, e, len(operands), types.IsJSON, types.Float64)
+	case isBetween && has(types.IsNumber):
+		return castChildren(ctx, e, len(operands), types.IsJSON, types.InternalDecimalType)
+	case isBetween && !(types.IsNull(ctx, between.Lower) && types.IsNull(ctx, between.Upper)):
+		return refused(ctx, e, "BETWEEN would compare the text of a JSON value, with its quotes; take that with ->> or JSON_UNQUOTE, or say >= and <=")
+	case slices.ContainsFunc(operands, func(operand sql.Expression) bool { return isComputedBytes(ctx, operand) }):
+		return refused(ctx, e, "a JSON value cannot be compared with bytes; CONVERT them to a text first")
+	}
+	return e, transform.SameTree, nil
+}
+
+// refused fails a comparison once it has a document to compare.
+func refused(ctx *sql.Context, comparison sql.Expression, reason string) (sql.Expression, transform.TreeIdentity, error) {
+	operands := comparison.Children()
+	document := operands[slices.IndexFunc(operands, func(e sql.Expression) bool { return types.IsJSON(e.Type(ctx)) })]
+	return functions.Formula{
+		Names: "refused", Fewest: 1, Most: 1, Result: functions.AlwaysOf(types.Boolean),
+		Evaluate: func(*functions.Evaluation) (any, error) { return nil, hook.Unsupported("%s", reason) },
+	}.Of(ctx, document), transform.NewTree, nil
+}
