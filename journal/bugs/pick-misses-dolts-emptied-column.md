@@ -15,3 +15,6 @@ revert need not be an ancestor. And reverts were not searched at all.
 **Test.** `TestNoValueOfAColumnThatDoltMayHaveAddedAgainGoesIntoTheOldOne` in `internal/sql/server`, seen to fail without the fix.
 
 **Cost.** Such a pick reads more of Dolt's commits. If a plain `UPDATE` among them cleared a column's last value, a value in it needs `--ours` or `--theirs`.
+
+**Tried and failed.** At first every message with a line of origins counted as one with doubts, so the revert of a squash made here clashed needlessly.
+`TestARevertOfASquashBringsTheOldColumnBack` showed it.

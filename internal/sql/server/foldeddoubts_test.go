@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -46,6 +47,16 @@ func TestWhatStandsForACommitOfDoltsKeepsItsDoubts(t *testing.T) {
 func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
 	c := committedByDolt(t, commit.UnnamedMessage, fillW, dropW, addW)
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), emptiedColumn)
+}
+
+func TestARevertOfDoltsIsDoubtedUnlessItNamesWhatItBringsBack(t *testing.T) {
+	for undone, answer := range map[string]string{
+		"migration": emptiedColumn,
+		"migration\n\nDropped and added again: column \"v\" of table \"t\"": "merge successful",
+	} {
+		c := committedByDolt(t, "Revert "+strconv.Quote(undone), "DO 1", fillW)
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer)
+	}
 }
 
 func TestASquashOfDoltsPlainWritesHasNoDoubts(t *testing.T) {

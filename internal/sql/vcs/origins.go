@@ -89,6 +89,8 @@ func onlyDoubts(origins []table.Origin) []table.Origin {
 
 func doubtsIn(message string) []table.Origin { return onlyDoubts(originsIn(message)) }
 
+func hasDoubts(message string) bool { return slices.ContainsFunc(originsIn(message), isDoubt) }
+
 // foldedIn is originsIn, without the doubts, for a commit that may be a revert, whose usual message quotes that of the commit
 // that it undoes. What that one made anew, the revert does too.
 func foldedIn(message string) (origins []table.Origin, undoes bool) {

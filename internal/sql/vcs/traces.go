@@ -49,7 +49,7 @@ func (m merging) commit(
 	meta.Mark = max(meta.Mark, serial.Own)
 	// A commit whose tables cannot be read is a landmark, and it is for a merge to fail on it.
 	own, unread := m.tracesOver(ctx, serial.Commit{Root: root, Message: meta.Message}, parents)
-	if unread == nil && own.IsRoutine() && doubtsIn(meta.Message) == nil {
+	if unread == nil && own.IsRoutine() && !hasDoubts(meta.Message) {
 		write = commit.WriteRoutine
 	}
 	return write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, parents...)
@@ -62,14 +62,23 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 		return table.Traces{}, err
 	}
 	own, err := m.tracesOver(ctx, c.Commit, parents)
-	own.MayHideDrops = mayHideDrops(c) && (parents[0].Root != c.Root || doubtsIn(c.Message) != nil)
+	own.MayHideDrops = mayHideDrops(c) && (parents[0].Root != c.Root || hasDoubts(c.Message))
 	return own, err
 }
 
 // mayHideDrops reports whether a commit may have dropped and added again a column or a table without a trace, or stands
 // for one that may.
 func mayHideDrops(c *commit.Commit) bool {
-	return len(c.Parents) == 1 && (c.IsForeign() || doubtsIn(c.Message) != nil)
+	return len(c.Parents) == 1 && (isUntold(c) || hasDoubts(c.Message))
+}
+
+// isUntold is false of a revert that names what it has made anew, as one of an earlier release does.
+func isUntold(c *commit.Commit) bool {
+	if !c.IsForeign() || !isRevert(c.Message) {
+		return c.IsForeign()
+	}
+	origins, _ := foldedIn(c.Message)
+	return len(origins) == 0
 }
 
 // foreignSteps takes the traces between the two commits, and like those looks both ways.
@@ -91,7 +100,7 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) ta
 					} else if parent == nil {
 						continue
 					}
-					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: c.IsForeign(), Doubts: doubtsIn(c.Message)}, nil) {
+					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: isUntold(c), Doubts: doubtsIn(c.Message)}, nil) {
 						return
 					}
 				}
