@@ -85,6 +85,7 @@ func (r *routing) reroute(edits ...func()) {
 	old := r.route
 	route := protocol.Route{Writers: r.settings.Load().Writers, Rules: r.seat.roster().Rules}
 	route.Distributors, route.Reclaims = r.bulletin.Distributors, r.history.seeksHistory()
+	route.Seeking = route.Reclaims
 	if keepers := r.history.uncopied.Load(); keepers != nil {
 		route.Keepers = *keepers
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"slices"
@@ -96,6 +97,11 @@ func (r *reindexing) search(p packFile) (hasMore bool, _ error) {
 	}
 	recognizer := pack.Recognizer{Format: r.view.store.opts.Format, Base: r.read}
 	for offset := uint32(files.HeaderSize); int(offset) < len(content); {
+		// No record begins with so many zeros, which also stand for what is lost of the file.
+		if zeros := len(content[offset:]) - len(bytes.TrimLeft(content[offset:], "\x00")); zeros >= chunk.AddrSize {
+			offset += uint32(zeros - chunk.AddrSize + 1)
+			continue
+		}
 		addr, at, found := recognizer.Recognize(content[offset:])
 		if !found {
 			offset, hasMore = offset+1, true

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,4 +81,23 @@ func TestSalvageTakesAWholeRecordRatherThanAnOldDeltaOfTheSameChunk(t *testing.T
 	children, err := opts.Format.Children(nil, top)
 	require.NoError(t, err)
 	require.False(t, f.entry(children[0]).IsDelta)
+}
+
+func TestSalvageDoesNotSearchTheBytesOfALostPack(t *testing.T) {
+	opts := testOptions(nil)
+	opts.Dir = t.TempDir()
+	f := newFixture(t, opts, defaultLimits())
+	f.push("main", f.origin.Tree(smallTree))
+	require.NoError(t, f.Sync(t.Context()))
+	require.NoError(t, f.flusher.commit(t.Context(), func(next *catalog) { next.Packs[0].Size = 256 << 20 }))
+	require.NoError(t, f.Close())
+	for _, pattern := range []string{"*.index", "*.pack"} {
+		lost, _ := filepath.Glob(filepath.Join(opts.Dir, pattern))
+		require.NoError(t, os.Remove(lost[0]))
+	}
+
+	opts.ReadOnly, opts.Salvage = true, true
+	began := time.Now()
+	f.open(opts, defaultLimits())
+	require.Less(t, time.Since(began), 10*time.Second)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 const (
@@ -67,7 +68,10 @@ func (f *Follower) useOf(u *upstream) use {
 		return forSnapshot
 	case hasLog:
 		return forEverything
-	case position < f.rules.Floor, position < u.offer.Route.Lost && f.now-u.lostAt >= lostAfter:
+	case position < f.rules.Floor:
+		return forSnapshot
+	case u.offer.Route.Seeking && f.config.Self.Role == status.Relay: // a resync would cost it its history
+	case position < u.offer.Route.Lost && f.now-u.lostAt >= lostAfter:
 		return forSnapshot
 	}
 	return forRequests // the log exists, and the upstream is filling it in

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -112,8 +113,15 @@ func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
 	const position, floor, oldest = 50, 40, 100
 	for name, c := range map[string]struct {
 		lost    func(now time.Duration) reflog.Position
+		role    status.Role
+		seeking bool
 		resyncs bool
 	}{
+		"a relay waits while the voter asks the others": {
+			lost: func(time.Duration) reflog.Position { return oldest }, role: status.Relay, seeking: true,
+		},
+		"a relay waits no longer":    {lost: func(time.Duration) reflog.Position { return oldest }, role: status.Relay, resyncs: true},
+		"a replica does not wait":    {lost: func(time.Duration) reflog.Position { return oldest }, seeking: true, resyncs: true},
 		"the relay is filling it in": {lost: func(time.Duration) reflog.Position { return 0 }},
 		"the voter is filling it in": {
 			lost: func(now time.Duration) reflog.Position { return oldest - reflog.Position(now/(lostAfter/2)) },
@@ -124,13 +132,13 @@ func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
 			host := &idleHost{}
 			host.head.Position = position
 			f := NewFollower(0, Config{
-				Self:     status.Self{Name: "replica", Role: status.Replica},
+				Self:     status.Self{Name: "follower", Role: cmp.Or(c.role, status.Replica)},
 				Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
 			}, host)
 			f.Connected(0, "relay", "relay")
 			for now := time.Duration(0); now < 4*lostAfter; now += HeartbeatInterval {
 				route := Route{
-					Path: []string{"primary", "relay"}, Rules: Rules{Version: 1, Floor: floor}, Lost: c.lost(now),
+					Path: []string{"primary", "relay"}, Rules: Rules{Version: 1, Floor: floor}, Lost: c.lost(now), Seeking: c.seeking,
 				}
 				f.Offered(now, "relay", Offer{
 					Sequence: 1 + uint64(now), Head: reflog.Mark{Position: 200}, Oldest: oldest, Route: route,

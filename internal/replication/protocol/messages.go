@@ -68,6 +68,8 @@ type Route struct {
 	Keepers []Distributor `cbor:"20,keyasint,omitempty"`
 	// RollCalls are the questions that the leader has for every node.
 	RollCalls []repo.RollCall `cbor:"21,keyasint,omitempty"`
+	// Seeking says that the voter is asking the relays for history, so that what is Lost may come back.
+	Seeking bool `cbor:"22,keyasint,omitempty"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.
