@@ -21,4 +21,4 @@ Only the plan fetches, so the wait is not paid twice. The tester's script now ta
 `TestASalvageOfTheLogKeepsWhatCameInTimeAndTheNextGoesOn` in `internal/replication/transfer`.
 
 **Cost.** Up to 3 s more than 49fb151c, or 30 s for each run if no relay in touch has the log. A relay that is behind the part which came in
-time is resynced, and copies the history back.
+time [waits for the rest](quick-promotion-resyncs-archive.md), and such a replica may be resynced.
