@@ -171,3 +171,16 @@ func TestTheDoubtOfEarlierEntriesEndsIfTheFollowersClockWasTheWrongOne(t *testin
 		})
 	}
 }
+
+func TestWhatASlowClockDatedAloneIsPutInDoubtByAnAddedVoter(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, withClockOff(-time.Hour))
+	n := r.nodes[0]
+	n.create("main", small)
+	dated := n.lastEvent().Time
+	added := r.addNode()
+	added.skew.Store(int64(time.Hour)) // which sets it right
+	added.start()
+	require.NoError(t, n.AddVoter(t.Context(), added.voter))
+	r.await("the time of the write to be refused", func() bool { return n.doubts(dated) })
+}

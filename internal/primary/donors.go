@@ -136,28 +136,24 @@ func takeTurns(ctx context.Context, donor string, having func() []string, takeTu
 	}
 }
 
-// nameDonor tells the leader of a voter that has had a shipment for a while. A proposal waits for the leader's copy, and the
+// offerDonors tells the leader once another voter has had a shipment for a while. A proposal waits for the leader's copy, and the
 // leader's link to this voter may be the narrow one.
-func (sp *supply) nameDonor(ctx context.Context, notice bundle.Notice, donor string) {
+func (sp *supply) offerDonors(ctx context.Context, notice bundle.Notice, donor string) {
 	if !parallel.Sleep(ctx, 2*donorTurn) {
 		return
 	}
 	if leader := sp.seat.standing().Leader; leader != "" && leader != sp.name && leader != donor {
-		_ = sp.request(ctx, leader, leader, wanted{Shipment: &notice, Donor: donor}) // the copy goes on without it
+		_ = sp.request(ctx, leader, leader, wanted{Shipment: &notice, IsTaken: true}) // the copy goes on without it
 	}
 }
 
-// serveDonor lets the maker of a shipment take turns with a donor, until the maker hangs up.
+// serveDonor lets all voters take turns as the donor of a shipment, until its maker hangs up. What one lacks still comes from the maker.
 func (sp *supply) serveDonor(ctx context.Context, conn *peer.Conn, w wanted) {
 	ctx, cancel := context.WithCancel(ctx)
 	var turns sync.WaitGroup
 	turns.Go(func() {
 		cargo := transfer.Cargo{Shipments: []bundle.Reference{w.Shipment.Reference}}
-		having := func() []string {
-			return slices.DeleteFunc(sp.seat.standing().inDirectReach(), func(name string) bool {
-				return name != w.Donor && name != conn.Peer.Name
-			})
-		}
+		having := func() []string { return sp.seat.standing().inDirectReach() }
 		takeTurns(ctx, conn.Peer.Name, having, func(donor string) int64 { return sp.takeTurn(ctx, cargo, donor) })
 	})
 	_, _, _ = conn.Receive() // only the end of the connection comes

@@ -16,17 +16,39 @@ const maxLatenesses = 64
 type ownLateness struct {
 	repo.Lateness
 	booted time.Time
+	// alone has the entries that this clock has dated alone since another agreed with it, if hasUnconfirmed.
+	alone                    repo.Lateness
+	hasUnconfirmed, wasAlone bool
 }
 
-// recordLateness puts in doubt what a lone voter dated before its followers said that its clock is slow. It takes that
+// noteUnconfirmed looks once more after a voter was added, and then keeps what it saw: the group's entries count as confirmed.
+func (l *leadership) noteUnconfirmed() {
+	own, s := &l.lateness, l.seat.standing()
+	isAlone := len(s.Members) == 1 && len(s.others()) == 0
+	if !isAlone && !own.wasAlone {
+		return
+	}
+	view := l.store.View()
+	defer view.Release()
+	if own.wasAlone = isAlone; isAlone {
+		own.alone = repo.Lateness{From: view.Head().Epoch.Start, After: max(0, l.seat.machine.ConfirmedTime().UnixMicro())}
+	}
+	own.alone.Through, own.hasUnconfirmed = view.Head().Position, repo.LastEvent(view).Time.UnixMicro() > own.alone.After
+}
+
+// recordLateness puts in doubt what a lone voter dated before other nodes said that its clock is slow. It takes that
 // back once they agree with a clock that is unchanged, since theirs were the wrong ones then.
 func (l *leadership) recordLateness(ctx context.Context) error {
 	lag, booted := l.clocks.Lag()
 	if booted.Sub(l.lateness.booted).Abs() > reflog.ClockTolerance {
-		l.lateness = ownLateness{booted: booted}
+		l.lateness.Lateness, l.lateness.booted, l.lateness.hasUnconfirmed = repo.Lateness{}, booted, false
 	}
-	own := l.lateness.Lateness
-	isGreater, isOver := lag > own.By, own.By > 0 && l.clocks.Skew() == nil && !l.clocks.Read().Unconfirmed
+	l.noteUnconfirmed()
+	own, isAgreed := l.lateness.Lateness, l.clocks.Skew() == nil && !l.clocks.Read().Unconfirmed
+	isGreater, isOver := lag > own.By && l.lateness.hasUnconfirmed, own.By > 0 && isAgreed
+	if isAgreed && !l.lateness.wasAlone { // other voters have confirmed this clock, so a later lag says nothing of the past
+		l.lateness.hasUnconfirmed = false
+	}
 	if !isGreater && !isOver || !l.seat.standing().proven {
 		return nil
 	}
@@ -52,13 +74,9 @@ func (l *leadership) recordLateness(ctx context.Context) error {
 		return err
 	}
 
-	confirmed := l.seat.machine.ConfirmedTime()
-	if !repo.LastEvent(view).Time.After(confirmed) {
-		return nil
-	}
 	// The slack spares a new entry for each report that makes the lag a little greater.
-	head := view.Head()
-	own = repo.Lateness{From: head.Epoch.Start, Through: head.Position, After: max(0, confirmed.UnixMicro()), By: lag + reflog.ClockTolerance}
+	own = l.lateness.alone
+	own.By = lag + reflog.ClockTolerance
 	whole := own
 	if len(recorded) >= maxLatenesses {
 		newest := recorded[len(recorded)-1]

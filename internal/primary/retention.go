@@ -131,6 +131,7 @@ func (c census) untilComplete(limits roster.Limits) roster.Limits {
 // keepDecisions makes the decisions that nobody asks for: it records retention, waivers, and that replicas have joined by
 // tokens that the log does not list, and moves into the log what an earlier release kept in the notes.
 func (l *leadership) keepDecisions(ctx context.Context) {
+	l.noteUnconfirmed()
 	for parallel.Sleep(ctx, checkInterval) {
 		var edit decision.Edit
 		var due, limitIsDue bool

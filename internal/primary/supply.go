@@ -38,8 +38,8 @@ type wanted struct {
 	// Shipment may still be being packed. Its roots come at its end.
 	Shipment *bundle.Notice `cbor:",omitempty"`
 	Roots    []chunk.Addr   `cbor:",omitempty"`
-	// Donor has a Shipment that was asked for before. Such a request gets no answer.
-	Donor string `cbor:",omitempty"`
+	// IsTaken says that another voter has the Shipment, which was asked for before. Such a request gets no answer.
+	IsTaken bool `cbor:",omitempty"`
 }
 
 const (
@@ -114,7 +114,7 @@ func (sp *supply) offer(notice bundle.Notice, roots []chunk.Addr, admitted <-cha
 		if !sp.seat.standing().needsLeaderToReach(name, sp.links.isDown) {
 			err := sp.request(ctx, name, name, wanted{Shipment: &notice})
 			if err == nil {
-				firstTaker.Do(func() { go sp.nameDonor(ctx, notice, name) })
+				firstTaker.Do(func() { go sp.offerDonors(ctx, notice, name) })
 			}
 			if !errors.Is(err, errNoShipment) {
 				return err
@@ -133,7 +133,7 @@ func (sp *supply) serveSupply(ctx context.Context, conn *peer.Conn) error {
 	if err != nil {
 		return err
 	}
-	if w.Shipment != nil && w.Donor != "" {
+	if w.Shipment != nil && w.IsTaken {
 		sp.serveDonor(ctx, conn, w)
 		return nil
 	}

@@ -10,7 +10,7 @@ after 45 s.
 
 **Cause.** A proposal waits for the leader's copy, and the leader took that only from the maker.
 
-**Fix.** The maker names to the leader the first voter that has had the shipment for 2 s. The two then take turns as its donor, by the
+**Fix.** The maker tells the leader once another voter has had the shipment for 2 s. The voters then take turns as its donor, by the
 rule for committed writes.
 
 **Test.** `TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow`, seen to fail.

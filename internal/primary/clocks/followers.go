@@ -76,16 +76,21 @@ func (s *Set) ForgetFollowers(isForgotten func(name string) bool) {
 	f.counted = slices.DeleteFunc(f.counted, isForgotten)
 }
 
-// Lag is how far a lone voter's clock may be behind, by its followers'. booted is that clock, as in Set.
+// Lag is how far the voter's clock may be behind, by the other voters' or else its followers'. booted is that clock, as in Set.
 func (s *Set) Lag() (lag time.Duration, booted time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.read()
-	wall, uptime := s.source()
-	f := &s.followers
-	if len(s.others) == 0 && f.doubt.at != 0 && !agree(f.doubt.high, f.own) {
+	own, group := s.read()
+	switch f := &s.followers; {
+	case len(s.others) > 0:
+		lag = group.Latest.Sub(own)
+	case f.doubt.at != 0:
 		lag = f.doubt.high.Sub(f.own)
 	}
+	if lag <= reflog.ClockTolerance {
+		lag = 0
+	}
+	wall, uptime := s.source()
 	return lag, wall.Add(-uptime)
 }
 

@@ -1,0 +1,17 @@
+# Of five voters, a big commit is refused if the first to have it also has a narrow link to the leader
+
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of the fixes.
+
+**How it showed.** All four others had the 8 MiB within 3 s, and two had wide links to the leader. The write got error 1297 after 39 s.
+
+**Cause.** [The first fix](narrow-link-to-leader-refuses-big-commit.md) named only the first taker, which is the maker's nearest and so
+the likeliest to share its link.
+
+**Fix.** All voters in direct reach take turns.
+
+**Test.** `TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow`, now with five voters and three narrow links.
+
+**Cost.** A turn is spent on each poor donor.
