@@ -147,9 +147,8 @@ func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Dur
 	}
 	asked := &inquiry{after: after, ended: make(chan struct{})}
 	f.inquiry = asked
-	f.core.Checking(after + 1)
 	f.spawn(func(ctx context.Context) {
-		defer f.endInquiry(asked)
+		defer close(asked.ended)
 		switch listed, err := hashesQuestion.put(ctx, f, after); {
 		case err != nil:
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot check an entry; will try again", "after", after, "error", err) })
@@ -163,15 +162,6 @@ func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Dur
 		parallel.Sleep(ctx, protocol.TickInterval)
 	})
 	return asked, protocol.HeartbeatInterval
-}
-
-func (f *Follower) endInquiry(asked *inquiry) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.inquiry == asked {
-		f.core.Checking(0)
-	}
-	close(asked.ended)
 }
 
 // takeProof checks a proof's signature, and the core then that it answers an ask of this process.

@@ -316,12 +316,15 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, waiting *unchecked, 
 		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
 		return waiting.receive(ctx, f, arrival{Record: record, address: l.address, isFirstHand: isVoter})
 	case kindOffer:
-		if err := waiting.flush(ctx, f); err != nil { // or else the offer would show them as lost
+		if err := waiting.flush(ctx, f); err != nil {
 			return err
 		}
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {
-			f.tell(func(now time.Duration) { f.core.Offered(now, l.address, offer) })
+			f.tell(func(now time.Duration) {
+				f.core.Checking(waiting.next())
+				f.core.Offered(now, l.address, offer)
+			})
 		}
 		return err
 	case kindProof:

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // maxUncheckedBytes bounds the records of one link that wait for an inquiry.
@@ -29,6 +30,14 @@ type unchecked struct {
 func (u *unchecked) receive(ctx context.Context, f *Follower, next arrival) error {
 	u.arrivals, u.bytes = append(u.arrivals, next), u.bytes+recordSize(next.Record)
 	return u.flush(ctx, f)
+}
+
+// next is the position after which the records wait, plus one, or zero if none does.
+func (u *unchecked) next() reflog.Position {
+	if len(u.arrivals) == 0 {
+		return 0
+	}
+	return u.arrivals[0].Entry.After() + 1
 }
 
 // flush hands on the records that need not wait any longer.
