@@ -134,7 +134,22 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if !g.seat.until(starting, isDone) {
 		g.seat.until(ctx, func(s standing) bool { return isDone(s) || g.links.isDown(voter.Name) })
 	}
+	if s := g.seat.standing(); isDone(s) {
+		g.awaitOthersApplied(ctx, s)
+	}
 	return nil
+}
+
+// awaitOthersApplied waits briefly for the members in reach. Each counts a majority by the members that it has applied, so
+// until then they might elect nobody without this one.
+func (g *Group) awaitOthersApplied(ctx context.Context, s standing) {
+	ctx, cancel := context.WithTimeout(ctx, linkPatience)
+	defer cancel()
+	for lagging := s.others(); len(lagging) > 0 && parallel.Sleep(ctx, consensus.TickInterval); {
+		var applied []string
+		g.seat.tell(func(core *consensus.Core) { applied = core.HaveApplied(s.Applied.Index) })
+		lagging = slices.DeleteFunc(lagging, func(name string) bool { return slices.Contains(applied, name) || g.links.isDown(name) })
+	}
 }
 
 // checkNoFollower refuses the name of a follower that does not fall silent. As a member it would lose its hold, and no

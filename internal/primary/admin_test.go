@@ -203,3 +203,19 @@ func TestALeaderWithoutAMajorityDoesNotVouchForItsPicture(t *testing.T) {
 		require.True(t, cluster.Unconfirmed)
 	}
 }
+
+func TestAVoterIsAddedOnlyOnceTheOthersCountIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	first := r.nodes[0]
+	r.grow(first)
+	last := r.addNode()
+	last.start()
+	var known [][]Voter
+	r.await("the last to vote", func() bool {
+		require.NoError(t, first.AddVoter(t.Context(), last.voter))
+		known = [][]Voter{r.nodes[1].Voters(), last.Voters()}
+		return slices.Contains(first.Voters(), last.voter)
+	})
+	require.Equal(t, [][]Voter{r.voters(), r.voters()}, known)
+}
