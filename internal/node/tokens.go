@@ -207,14 +207,16 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 	namesakes := i.savedNamesakes()
 	for saved := maps.Clone(namesakes); parallel.Sleep(ctx, orphanInterval); {
 		edit, wasShutOut := decision.Edit{Joined: true}, i.users.WatchShutOut()
-		tokens := i.group.Decided().Tokens
+		tokens, isAlone := i.group.Decided().Tokens, len(i.group.Voters()) == 1
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
 		for id, token := range tokens {
 			own := token.Node == i.Config().Name
 			if token.Node != "" && !own && namesakes[id] == 0 && i.makerMayStill(token) {
 				namesakes[id] = i.namesake(token)
 			}
-			if own && !i.makerMayStill(token) || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
+			// No other voter could know better than a lone one, and a later voter of that primary's name must not revive the token.
+			isJudge := own || isAlone && token.Node != ""
+			if isJudge && !i.makerMayStill(token) || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
 				edit.EndTokens = append(edit.EndTokens, id)
 			}
 		}

@@ -170,6 +170,9 @@ func TestATokenEndsWithAPasswordThatChangesBeforeAFollowerIsPromoted(t *testing.
 	eventually(t, func(c *assert.CollectT) { assert.FileExists(c, filepath.Join(heir.Data, "TOKEN-MAKERS")) })
 	assert.Contains(t, tryJoin(t, 1, tokens["changed"], "--primary", heir.HTTP), "has ended")
 	tryJoin(t, 0, tokens["unchanged"], "--primary", heir.HTTP)
+
+	exits(t, 0, "voter", "add", "--node", heir.HTTP, primary.Name, primary.Peer)
+	assert.Contains(t, tryJoin(t, 1, tokens["changed"], "--primary", heir.HTTP), "has ended", "the lost primary's name revives it")
 }
 
 func TestAServedBackupLetsItsUsersInAndFollowsTheUsersFile(t *testing.T) {
