@@ -162,3 +162,20 @@ func TestALeaderWhoseDiskStallsStaysIfAnotherStallsSoonAfter(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, found)
 }
+
+func TestALeaderWhoseDiskStallsStaysIfAnotherMayNotVote(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	sound, wiped, main := others[0], others[1], leader.create("main", small)
+	r.agree(main)
+	wiped.stop()
+	wiped.disk = emptyDisk()
+	r.stall(leader)
+	leader.giveUpLogged(main)
+	wiped.start()
+	time.Sleep(3 * time.Second) // past the time at which the leader would give way
+	found, err := sound.finds("main", repo.Need{}, patience)
+	require.NoError(t, err)
+	require.True(t, found)
+}

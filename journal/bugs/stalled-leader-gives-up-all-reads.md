@@ -9,7 +9,7 @@
 
 **Cause.** The leader handed over as soon as one voter was fit. The heir's term deposed it, but both other votes waited for the stalled disks.
 
-**Fix.** A leader whose disk hangs hands over only if a majority without it says that its disks do not. Each voter says so five times a second.
+**Fix.** A leader whose disk hangs hands over only if a majority without it says that it could vote and take entries. Each voter says so five times a second.
 
 **Test.** `TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite` and `TestALeaderWhoseDiskStallsStaysIfAnotherStallsSoonAfter` in
 `internal/primary`, seen to fail without the fix.

@@ -9,7 +9,7 @@
 
 **Cause.** The leader waited for a majority that was fit, and that voter waited for the leader's snapshot.
 
-**Fix.** The leader asks only that the others' disks do not hang.
+**Fix.** The leader asks only that the others could vote and take entries.
 
 **Test.** `TestASnapshotLeavesAStalledLeaderForTheNextOne` in `internal/primary`.
 

@@ -187,12 +187,12 @@ func (c *Core) mayInherit(name string) bool {
 	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.diskHangs(silenceTicks) || c.othersCanElect())
 }
 
-// othersCanElect reports whether a majority without the leader could save its votes. Otherwise an heir would only depose the
+// othersCanElect reports whether a majority without the leader could vote and take entries. Otherwise an heir would only depose the
 // leader, and end all reads. A voter need not be fit for that: it may be waiting for this leader's data.
 func (c *Core) othersCanElect() bool {
 	voters, able := c.checkpoint.Voters(), 0
 	for _, name := range voters {
-		if pulse := c.survey.latest(name, c.now); name != c.name && pulse != nil && !pulse.DiskHangs {
+		if pulse := c.survey.latest(name, c.now); name != c.name && pulse != nil && !pulse.Unable {
 			able++
 		}
 	}

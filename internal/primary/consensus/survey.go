@@ -27,8 +27,9 @@ type Pulse struct {
 	Largest int64 `cbor:",omitempty"`
 	// Applied is the index up to which the sender has applied the log.
 	Applied uint64 `cbor:",omitempty"`
-	// DiskHangs says that the sender's disk has been busy with one write since its previous pulse.
-	DiskHangs bool `cbor:",omitempty"`
+	// Unable says that the sender could not help a new leader: it may not vote, or its disk is full, or has been busy with one
+	// write since the previous pulse.
+	Unable bool `cbor:",omitempty"`
 }
 
 // Stamp names a Pulse. It comes back as an echo, which is bulky so that it waits as long as an entry would.
@@ -217,7 +218,8 @@ func (c *Core) tickSurvey() {
 		return
 	}
 	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.chart[c.name], Intake: c.survey.takeIntake()}
-	pulse.Applied, pulse.DiskHangs = c.checkpoint.Applied.Index, c.diskHangs(pulseTicks)
+	pulse.Applied = c.checkpoint.Applied.Index
+	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.diskHangs(pulseTicks)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)
 		for _, e := range c.log.after(c.state.Commit) {
