@@ -5,6 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
@@ -43,6 +46,16 @@ func TestUnlockingFailsIfASnapshotElsewhereWentOnWithoutTheLeader(t *testing.T) 
 		there.connect("db").must(snapshot)
 		holder.refused("UNLOCK TABLES", 1213, "another position")
 	}
+}
+
+func TestAWorkerThatCannotAskTheLeaderReadsThePositionOfALockWhoseHolderDisconnects(t *testing.T) {
+	node := newNode(t)
+	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: cutOffNode{node}})
+	holder, worker := here.withTable(), there.connect("db")
+	holder.must("FLUSH TABLES WITH READ LOCK")
+	here.connectOtherProgram().must("UPDATE t SET v = 0")
+	answers := worker.ask(snapshot) + holder.ask("COMMIT RELEASE") + worker.ask(sumOfT)
+	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
 }
 
 // lateNode answers the first roll call only when the second comes, and the leader has given up on it by then.
