@@ -11,9 +11,9 @@ the mirror followed without a pause.
 **Cause.** The mirror's position was in the log that the promotion kept, which passed for proof that the source had gone on from there.
 
 **Fix.** A root's stamp lists the setbacks. A cursor within one counts as lost, as after a restore,
-if the source lacks a commit that the mirror would drop.
+unless the source's feed shows that the promotion changed no ref of this database.
 
 **Test.** `TestAMirrorKeepsACommitThatItsSourcesPromotionGaveUp`, seen to fail.
 
-**Cost.** A setback does not name its database. So a mirror that was away from such a promotion until the source had collected a deleted
-branch pauses needlessly, once.
+**Cost.** A setback does not name its database. So a mirror that was away from such a promotion until the source had pruned its entry
+can pause needlessly, once.

@@ -10,8 +10,11 @@ paused.
 
 **Cause.** [Any setback around the cursor](mirror-follows-promotions-setback.md) counted as a loss.
 
-**Fix.** It counts only if the source lacks a commit that the mirror would drop.
+**Fix.** The mirror asks the source's feed whether the promotion's entry changed its database.
 
 **Test.** `TestAMirrorKeepsACommitThatItsSourcesPromotionGaveUp`, whose second case was seen to fail.
 
 **Cost.** One more question to the source after such a promotion.
+
+**Tried and failed.** Asking whether the source lacks the dropped commit [missed a node that still had
+it.](mirror-of-a-relay-follows-setback.md)

@@ -150,7 +150,7 @@ func (c *copier) isSameSource(
 	} else if !at.Original && slices.ContainsFunc(updates, drops) {
 		return false, nil
 	}
-	shown, err := c.lineageOf(ctx, next, was, at, updates)
+	shown, err := c.lineageOf(ctx, next, was, at)
 	return shown == later || shown == hasRoot, err
 }
 

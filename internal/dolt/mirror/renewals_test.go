@@ -39,7 +39,9 @@ func (s *source) serveFeed() {
 			assert.NoError(s.t, err)
 			shown := httpapi.Event{Position: event.Position}
 			for _, c := range event.Changes {
-				shown.Changes = append(shown.Changes, httpapi.Change{Ref: c.Ref.Name, Kind: c.Kind.String()})
+				if c.Ref.Database == r.URL.Query().Get("database") {
+					shown.Changes = append(shown.Changes, httpapi.Change{Ref: c.Ref.Name, Kind: c.Kind.String()})
+				}
 			}
 			page.Events, page.Next = []httpapi.Event{shown}, event.Position
 			break

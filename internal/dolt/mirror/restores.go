@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -47,11 +48,11 @@ const (
 	broken
 )
 
-func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor, updates []reflog.Update) (lineage, error) {
+func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (lineage, error) {
 	if was.Cluster != "" && was.Cluster == at.Cluster {
 		switch isPromoted := was.Mark.Epoch.Number < at.Mark.Epoch.Number; {
 		case at.continues(was) && isPromoted && next.stamp.Setbacks.Check(was.Mark.Position) != nil:
-			return c.lineageInSetback(ctx, updates)
+			return c.lineageInSetback(ctx, was.Mark.Position, at)
 		case at.continues(was):
 			return later, nil
 		case isPromoted && at.head().Excludes(was.Mark):
@@ -97,17 +98,22 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor, up
 	return unknown, nil
 }
 
-// lineageInSetback looks at the commits that the updates drop, since the promotion may have lost only another database's.
-func (c *copier) lineageInSetback(ctx context.Context, updates []reflog.Update) (lineage, error) {
-	var dropped []chunk.Addr
-	for _, u := range updates {
-		if drops(u) {
-			dropped = append(dropped, u.Expect.Target)
-		}
+// lineageInSetback asks the feed what the promotions after a position undid, since that may be only another database's.
+func (c *copier) lineageInSetback(ctx context.Context, position reflog.Position, at cursor) (lineage, error) {
+	node, isServer := c.store.(*client)
+	if !isServer {
+		return broken, nil
 	}
-	absent, err := c.store.Lacks(ctx, dropped)
-	if err != nil || slices.ContainsFunc(dropped, func(addr chunk.Addr) bool { return absent[addr] }) {
-		return broken, err
+	for _, hole := range at.head().Holes() {
+		if hole.Next <= position {
+			continue
+		}
+		page, err := node.readFeed(ctx, &hole.After)
+		if code, _ := errors.AsType[httpStatus](err); code == http.StatusGone || code == http.StatusNotFound {
+			return broken, nil
+		} else if err != nil || len(page.Events) > 0 && page.Events[0].Position == hole.Next && len(page.Events[0].Changes) > 0 {
+			return broken, err
+		}
 	}
 	return later, nil
 }
@@ -125,7 +131,7 @@ func (c *copier) checkRestored(
 		return nil
 	}
 	e := evidence{copier: c, view: view, next: next, was: was, at: at, updates: updates}
-	if e.lineage, err = c.lineageOf(ctx, next, was, at, updates); e.lineage == later || err != nil {
+	if e.lineage, err = c.lineageOf(ctx, next, was, at); e.lineage == later || err != nil {
 		return err
 	}
 	if e.past, err = readPast(view, c.database); err != nil {

@@ -549,22 +549,26 @@ func TestARestoredClusterPausesAMirrorAfterAnyNumberOfPromotions(t *testing.T) {
 }
 
 func TestAMirrorKeepsACommitThatItsSourcesPromotionGaveUp(t *testing.T) {
-	for content, isLost := range map[string]bool{"work": false, "other work": true} {
-		s, promoted, g := clusterNode(t), clusterNode(t), newGroup(t)
-		s.commit(topic, "work")
-		promoted.commit(topic, content)
+	for _, database := range []string{atlas, "another"} {
+		s, g := clusterNode(t), newGroup(t)
+		s.serveFeed()
+		remotetest.Point(t, s, "another", topic, s.main)
 		v := g.start(t.TempDir(), nil)
 		v.insist(s.URL(atlas), true)
-		copied := refsOf(t, v)
-		view, err := promoted.Read(t.Context(), repo.Need{})
+		g.leader.Store(nil)
+		v.await(mirror.OnLeader, "")
+		view, err := s.Read(t.Context(), repo.Need{})
 		require.NoError(t, err)
-		lost := reflog.Ref{Database: atlas, Name: topic}
+		lost := reflog.Ref{Database: database, Name: topic}
 		state, err := view.Ref(lost)
 		view.Release()
 		require.NoError(t, err)
-		require.NoError(t, promoted.Promote(reflog.LiveRef{Ref: lost, State: state}))
-		s.answerFrom(promoted)
-		require.Equal(t, isLost, v.pausesOrLeaves(copied))
+		require.NoError(t, s.Promote(reflog.LiveRef{Ref: lost, State: state}))
+		if database != atlas {
+			remotetest.Point(t, s, atlas, topic, chunk.Addr{})
+		}
+		g.leader.Store(v)
+		require.Equal(t, database == atlas, v.pausesOrLeaves(targets{mainRef: s.main, topic: s.main}))
 	}
 }
 
