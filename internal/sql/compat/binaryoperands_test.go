@@ -74,7 +74,11 @@ func TestBytesWinOverComputedConstantsAndMembers(t *testing.T) {
 	},
 		asked("SELECT UPPER('ab') = x'6162', (SELECT 'AB') IN (x'6162', 'q'), UPPER(s) = x'6162' FROM t", "0,0,1"),
 		asked("SELECT e = @b, e = BINARY 'ab', e IN (BINARY 'AB', 'q'), NULLIF(e, b), e = x'4142' FROM t", "0,1,0,ab,1"),
-		compattest.Case{Query: "ALTER TABLE t ADD CHECK (e <> BINARY 'AB')", Want: "error: 1235", Refused: true})
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t ADD v INT AS (e = BINARY 'AB')", "ALTER TABLE t ADD w INT AS (e IN (BINARY 'ab', b))"},
+			Query: "SELECT v, w FROM t", Want: "0,1",
+		},
+		compattest.Case{Query: "ALTER TABLE t ADD CHECK (NULLIF(e, b) IS NOT NULL)", Want: "error: 1235", Refused: true})
 }
 
 func TestADocumentIsANumberBetweenNumbersAndRefusedBesideTextsAndBytes(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -32,6 +33,8 @@ func SpellAsInQuery(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 		spelt, err = betweenDigits(ctx, e)
 	case *expression.Like:
 		spelt, err = likeBytes(ctx, e)
+	case expression.Comparer:
+		spelt, err = memberBesideBytes(ctx, e)
 	default:
 		if isCallOf(e, "coalesce") {
 			spelt, err = overFloatsAlone(ctx, e.Children())
@@ -116,6 +119,25 @@ func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Express
 		}
 	}
 	return between.WithChildren(ctx, operands...)
+}
+
+// memberBesideBytes has the name of an ENUM or a SET compared as bytes, with those of a column or a cast.
+func memberBesideBytes(ctx *sql.Context, comparison sql.Expression) (sql.Expression, error) {
+	winsAsBytes := func(e sql.Expression) bool {
+		return scalar.IsBytes(e.Type(ctx)) && (plantree.IsOfType[*expression.GetField](e) || plantree.IsOfType[*expression.Binary](e) || IsCast(e))
+	}
+	sides := comparison.Children()
+	for i, side := range sides {
+		others := []sql.Expression{sides[1-i]}
+		if list, ok := others[0].(expression.Tuple); ok {
+			others = list
+		}
+		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, winsAsBytes) {
+			sides[i] = newBinary(ctx, side)
+			return comparison.WithChildren(ctx, sides...)
+		}
+	}
+	return nil, nil
 }
 
 // likeBytes keeps computed bytes from yielding to a constant text.
