@@ -19,7 +19,8 @@ type forgetCmd struct {
 func (*forgetCmd) Help() string {
 	return `Use it for a node that is retired, or whose key was lost. The floor may then rise past it, and its
 certificate is refused. A pattern matches every relay and replica of such a name, running or not, and every
-token of such an ID. Machines that join later by a token are not affected.
+token of such an ID. Machines that join later by a token are not affected. With --undo, a pattern
+brings tokens back only if it begins with "token.".
 
 Example:
 

@@ -57,6 +57,11 @@ func (i *instance) readmit(ctx context.Context, author reflog.Author, entry stri
 			return err
 		}
 	}
+	if tokens, revokesAll := decision.TokensOf(entry); revokesAll {
+		if err := i.group.Decide(ctx, author, decision.Edit{Forget: tokens}); err != nil {
+			return err
+		}
+	}
 	return i.group.Readmit(ctx, author, entry)
 }
 
@@ -87,11 +92,15 @@ func (i *instance) entriesFor(ctx context.Context, request httpapi.ForgetRequest
 	return followerMatches(request.Name, cluster, decided.Forgotten, head)
 }
 
+// forgottenMatches has tokens only if the pattern asks for them, since one that is revoked may have leaked.
 func forgottenMatches(pattern string, forgotten decision.Forgotten) (entries []string, _ error) {
 	for _, entry := range forgotten {
 		name := entry
 		if swept, _, isSweep := decision.ParseSweep(entry); isSweep {
 			name = swept
+		}
+		if decision.MeansTokens(name) && !decision.MeansTokens(pattern) {
+			continue
 		}
 		if matches, _ := path.Match(pattern, name); (matches || name == pattern) && !decision.Spares(entry) {
 			entries = append(entries, entry)

@@ -120,6 +120,16 @@ func NewTokenID(head reflog.Position) string {
 	return randomName(tokenLabel) + strconv.FormatUint(uint64(head), positionBase)
 }
 
+// MeansTokens reports whether a name or a pattern is about tokens alone.
+func MeansTokens(name string) bool { return strings.HasPrefix(name, tokenLabel+".") }
+
+// TokensOf returns the sweep of the tokens that another sweep revokes along with nodes, if that revokes them all.
+func TokensOf(entry string) (sweep string, revokesAll bool) {
+	pattern, upTo, isSweep := ParseSweep(entry)
+	matches, _ := path.Match(pattern, tokenLabel+".")
+	return Sweep(tokenLabel+".*", upTo), isSweep && matches && !MeansTokens(pattern)
+}
+
 // IsUnrecorded reports whether a token's ID is from a release that did not put tokens in the log.
 func IsUnrecorded(tokenID string) bool { return positionIn(tokenID) == "" }
 
@@ -133,7 +143,7 @@ func (r Record) LacksToken(name string) bool {
 			return true
 		}
 	}
-	return strings.HasPrefix(name, tokenLabel+".") && !IsUnrecorded(name) && !r.Forgotten.Has(name)
+	return MeansTokens(name) && !IsUnrecorded(name) && !r.Forgotten.Has(name)
 }
 
 // resembles looks for either half of an ID's random part, since one slip of the hand leaves the other whole.
