@@ -134,6 +134,7 @@ func TestBackupsInObjectStorage(t *testing.T) {
 	t.Run("a second backup sends what is new, and a node starts from it", s.sendsOnlyWhatIsNew)
 	t.Run("no unfinished or damaged backup is restored", s.restoresOnlyWhatIsWhole)
 	t.Run("a seed that is overtaken takes no restore back", s.restoresTheHighest)
+	t.Run("the backup of a drill hides no later one of the living cluster", s.noticesADrill)
 	t.Run("a copy that is damaged or partial does not stand for its path", s.passesOverFlawedCopies)
 	t.Run("a primary whose directory is gone can be saved", s.savesADisplacedPrimary)
 	t.Run("a seed notices that an object has rotted in the bucket", s.noticesRot)
@@ -342,4 +343,31 @@ func (s objectStore) noticesRot(t *testing.T) {
 	require.GreaterOrEqual(t, again.SentBytes, again.Bytes, "the rotten files are sent again, and each try's own manifest")
 	require.Less(t, again.SentBytes, 2*again.Bytes)
 	rotting.requireRestores(t, place, again.Position)
+}
+
+func (s objectStore) noticesADrill(t *testing.T) {
+	t.Parallel()
+	const place = "s3://vault/drilled"
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	first, backup := s.seed(t, primary, place), backUp(t, primary)
+
+	spare := startDrill(t, c, primary, backup)
+	awaitPlaces(t, "1", spare)
+	drilled := s.seed(t, spare, place)
+	s.seed(t, spare, "--at", fmt.Sprint(first.Position), place)
+	s.requireRestores(t, place, drilled.Position) // so far it may be a real restore
+
+	addPlaces(t, primary, 2, 2)
+	var living bucket.Uploaded
+	require.NoError(t, json.Unmarshal([]byte(s.exits(t, 2, "seed", "--json", "--node", primary.HTTP, place)), &living))
+	refusal := s.exits(t, 1, "restore", place, t.TempDir())
+	assert.Contains(t, refusal, living.Dir)
+	assert.Contains(t, refusal, drilled.Dir)
+	s.requireRestores(t, living.Dir, living.Position)
+
+	restore(t, primary, backup)
+	start(t, c, primary)
+	s.requireRestores(t, place, s.seed(t, primary, place).Position)
 }

@@ -178,28 +178,32 @@ func TestAPositionWhoseCommitAPromotionGaveUpIsNoMinimum(t *testing.T) {
 	}
 }
 
+// startDrill restores a backup on a spare machine, which has a primary's files and other addresses to listen on.
+func startDrill(t *testing.T, c *localcluster.Cluster, primary *localcluster.Node, backup string) *localcluster.Node {
+	added, err := c.Add(config.Member{Name: "spare", Role: status.Primary})
+	require.NoError(t, err)
+	spare := added[0]
+	authority, err := c.Dir().Authority()
+	require.NoError(t, err)
+	original, err := config.Read(primary.Config)
+	require.NoError(t, err)
+	cfg, err := config.Read(spare.Config)
+	require.NoError(t, err)
+	cfg.Name, cfg.Voters = primary.Name, original.Voters
+	cfg.Voters[primary.Name] = spare.Peer
+	require.NoError(t, provision.Install(authority, cfg, spare.Config))
+	restore(t, spare, backup)
+	require.NoError(t, spare.Start())
+	return spare
+}
+
 func TestABackupIsTriedBesideTheLivingCluster(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(3, 0, 1))
 	first, second, replica := c.Node("primary-1"), c.Node("primary-2"), c.Node("replica-1")
 	addPlaces(t, first, 1, 1)
 	backup := backUp(t, first)
-
-	// The spare machine has the files of primary-1, and other addresses to listen on.
-	added, err := c.Add(config.Member{Name: "spare", Role: status.Primary})
-	require.NoError(t, err)
-	spare := added[0]
-	authority, err := c.Dir().Authority()
-	require.NoError(t, err)
-	original, err := config.Read(first.Config)
-	require.NoError(t, err)
-	cfg, err := config.Read(spare.Config)
-	require.NoError(t, err)
-	cfg.Name, cfg.Voters = first.Name, original.Voters
-	cfg.Voters[first.Name] = spare.Peer
-	require.NoError(t, provision.Install(authority, cfg, spare.Config))
-	restore(t, spare, backup)
-	require.NoError(t, spare.Start())
+	spare := startDrill(t, c, first, backup)
 	awaitPlaces(t, "1", spare)
 	addPlaces(t, spare, 7, 7)
 	require.NotContains(t, second.LogTail(100), "epoch")

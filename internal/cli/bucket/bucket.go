@@ -3,6 +3,7 @@
 //	files/SHA256            the content of one file of a data directory, for all backups that have it
 //	backups/TIME-POSITION   the list of one backup's files, as JSON
 //	latest                  a copy of the highest list that its writer saw
+//	rivals/EPOCH            the name of the newest list that a living earlier epoch added after one of this epoch
 //
 // A list is written only once all its files are there, and an object appears whole or not at all. So an upload that is
 // interrupted leaves no backup, and the next one goes on with what it did leave. Nothing is ever removed.
@@ -37,6 +38,7 @@ const (
 	scheme     = "s3://"
 	filesDir   = "files"
 	backupsDir = "backups"
+	rivalsDir  = "rivals"
 	latestName = "latest"
 
 	listFormat   = 1

@@ -53,6 +53,11 @@ func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progres
 	} else if err := l.check(); err != nil {
 		return httpapi.Seeded{}, fmt.Errorf("%s is no backup that this release can read: %w", p.url(names[0]), err)
 	}
+	if base == url {
+		if err := p.checkUnrivalled(ctx, names[0], l.Epoch.Number); err != nil {
+			return httpapi.Seeded{}, err
+		}
+	}
 	restored, err := p.fetch(ctx, l, dir, progress)
 	if err != nil {
 		_ = l.forEachFile(func(name string) error { return os.RemoveAll(filepath.Join(dir, name)) })

@@ -36,6 +36,7 @@ func Upload(
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
+	outranking := p.highestEpoch(ctx) // before the node proves that it is current
 	export, err := p.putFiles(ctx, node, at, progress, &done.SentBytes)
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
@@ -62,6 +63,11 @@ func Upload(
 	}
 	done.Seeded = export.Seeded
 	done.Dir = p.url(name)
+	if isCurrent := at == (httpapi.Moment{}) && export.Outdated == ""; isCurrent && export.Epoch.Number < outranking {
+		done.Outdated = url + " has backups of a promoted or restored copy of this cluster. If that was a drill, " +
+			"begin a new path: this one is restored only by a backup's own URL"
+		return done, p.noteRival(ctx, outranking, name)
+	}
 	return done, nil
 }
 
