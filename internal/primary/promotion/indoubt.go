@@ -3,6 +3,7 @@ package promotion
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -59,18 +60,24 @@ func hasWriteFromOutside(t machine.Tail, voter string) bool {
 }
 
 // replayAside is Machine.Replay with each write turned into one that SetInDoubtAside allows.
+// It leaves out one that the confirmed rights deny, unless a change of those is in doubt before it.
 func replayAside(ctx context.Context, m *machine.Machine, t machine.Tail) error {
+	rightsInDoubt := false
 	for _, e := range t.Entries {
 		var diverted machine.Prepared
 		if command.IsWrite(e.Data) {
 			w, err := command.DecodeWrite(e.Data)
-			if err == nil {
-				w.Proposal, err = divert(m.Store(), w.Proposal, e.Index)
-			}
 			if err != nil {
 				return err
 			}
-			if w.Edit != nil || len(w.Updates) == 0 {
+			if w.Edit != nil || !rightsInDoubt && isDenied(m, w) {
+				continue
+			}
+			rightsInDoubt = rightsInDoubt || w.Database == reflog.ClusterDatabase
+			if w.Proposal, err = divert(m.Store(), w.Proposal, e.Index); err != nil {
+				return err
+			}
+			if len(w.Updates) == 0 {
 				continue
 			}
 			w.Chained = true // so that it is unpacked when it is applied
@@ -81,6 +88,13 @@ func replayAside(ctx context.Context, m *machine.Machine, t machine.Tail) error 
 		}
 	}
 	return nil
+}
+
+func isDenied(m *machine.Machine, w *command.Write) bool {
+	view := m.Store().View()
+	defer view.Release()
+	_, err := m.Next(view, w)
+	return errors.Is(err, access.ErrDenied)
 }
 
 // canGoAside reports whether an update gives a commit to a branch or a tag.
@@ -132,6 +146,7 @@ func divert(st *store.Store, p *reflog.Proposal, index uint64) (*reflog.Proposal
 	epoch := view.Head().Epoch.Number
 	aside := &reflog.Proposal{
 		Request: p.Request, Database: p.Database, Scope: reflog.AnyDatabase, Mirror: p.Mirror, Fencing: p.Fencing,
+		Author: reflog.Author{Name: p.Author.Name}, // with no account, whose grants need not cover the new name
 	}
 	for _, u := range p.Updates {
 		if !canGoAside(u) || onlyChecks(u) {

@@ -11,6 +11,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -58,4 +61,47 @@ func TestACommitIsSetAsideUnderANumberIfItsNameWillNotDo(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []reflog.Update{{Name: "refs/heads/recovered/0/7-0", Target: target}}, aside.Updates)
 	}
+}
+
+// authorsAside sets some writes aside, and returns the user of each entry that they make.
+func authorsAside(t *testing.T, proposals ...*reflog.Proposal) (users []string) {
+	st := storeWith(t, "refs/heads/main")
+	m, err := machine.Load(st, chunktest.Format{}, []byte("secret"))
+	require.NoError(t, err)
+	m.AllowLoss()
+	var tail machine.Tail
+	for i, p := range proposals {
+		p.Fencing.Ticket.Number = 1
+		var e consensus.Committed
+		e.Index, e.Data = uint64(i+1), (&command.Write{Proposal: p}).Encode()
+		tail.Entries = append(tail.Entries, e)
+	}
+	before := st.Head().Position
+	require.NoError(t, replayAside(t.Context(), m, tail))
+	view := st.View()
+	defer view.Release()
+	for event, err := range view.Events(before) {
+		require.NoError(t, err)
+		users = append(users, event.User)
+	}
+	return users
+}
+
+func writeBy(author reflog.Author) *reflog.Proposal {
+	return &reflog.Proposal{
+		Database: database, Author: author, Updates: []reflog.Update{{Name: "refs/heads/edit", Target: target}},
+	}
+}
+
+func TestAWriteThatIsSetAsideKeepsItsAuthor(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"ann"}, authorsAside(t, writeBy(reflog.Author{Name: "ann"})))
+}
+
+func TestAWriteThatTheRightsDenyGoesAsideOnlyIfThoseAreInDoubtToo(t *testing.T) {
+	t.Parallel()
+	unknown := reflog.Author{Name: "ann", Account: 2}
+	require.Empty(t, authorsAside(t, writeBy(unknown)))
+	changeOfUsers := &reflog.Proposal{Database: reflog.ClusterDatabase, Scope: reflog.AnyDatabase}
+	require.Equal(t, []string{"ann"}, authorsAside(t, changeOfUsers, writeBy(unknown)))
 }
