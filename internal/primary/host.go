@@ -102,6 +102,10 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		reports, err := peer.Decode[[]protocol.Report](body)
 		g.leadership.queue(reports)
 		return err
+	case kindReportsForLeader:
+		reports, err := peer.Decode[[]protocol.Report](body)
+		g.reportDirectly(g.seat.standing().Leader, reports)
+		return err
 	case kindStatus:
 		node, err := peer.Decode[status.Node](body)
 		_ = g.leadership.leading(func(t *term) { t.voters[from] = voterStatus{Node: node, at: time.Now()} })

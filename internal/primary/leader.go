@@ -226,9 +226,18 @@ func (l *leadership) contradiction(name string, shown reflog.Mark, unixMicro int
 	return reason
 }
 
-// Report passes followers' reports to the leader.
+// Report passes followers' reports to the leader. They also take any detour that this voter's barriers take, or the
+// followers would go on getting proofs while the leader takes them for gone.
 func (g *Group) Report(reports []protocol.Report) {
-	switch leader := g.seat.standing().Leader; leader {
+	s := g.seat.standing()
+	g.reportDirectly(s.Leader, reports)
+	if s.WayToLeader != s.Leader {
+		postValue(g.links, kindReportsForLeader, reports, s.WayToLeader)
+	}
+}
+
+func (g *Group) reportDirectly(leader string, reports []protocol.Report) {
+	switch leader {
 	case "":
 	case g.name:
 		g.leadership.queue(slices.Clone(reports))

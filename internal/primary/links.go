@@ -28,12 +28,13 @@ const (
 	kindHello peer.Kind = iota + 1
 	kindPing            // may have the sender's room
 	kindMessage
-	kindReports  // to the leader: []protocol.Report
-	kindStatus   // to the leader: status.Node
-	kindBulletin // from the leader: a bulletin
-	kindContest  // a database and the name of a ref
-	kindLull     // its length: a time.Duration
-	kindClock    // a clocks.Question, and on the way back its clocks.Answer
+	kindReports          // to the leader: []protocol.Report
+	kindStatus           // to the leader: status.Node
+	kindBulletin         // from the leader: a bulletin
+	kindContest          // a database and the name of a ref
+	kindLull             // its length: a time.Duration
+	kindClock            // a clocks.Question, and on the way back its clocks.Answer
+	kindReportsForLeader // kindReports, to a voter that passes them on as that
 )
 
 const (

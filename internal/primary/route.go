@@ -89,7 +89,7 @@ func (r *routing) reroute(edits ...func()) {
 	if keepers := r.history.uncopied.Load(); keepers != nil {
 		route.Keepers = *keepers
 	}
-	// The reports and joins of followers take no detour.
+	// The joins of followers take no detour.
 	if s := r.seat.standing(); s.current && !s.isCutFrom(s.Leader) {
 		route.Path, route.Announced = []string{r.name}, r.announced
 	}

@@ -2,10 +2,12 @@ package primary
 
 import (
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
@@ -33,8 +35,8 @@ func TestABigCommitLandsFromAVoterThatReachesOnlyTheLeader(t *testing.T) {
 	r.agree(imported)
 }
 
-func TestABigCommitLandsFromAVoterThatReachesTheLeaderOnlyByADetour(t *testing.T) {
-	t.Parallel()
+// farFromLeader returns a voter that reaches the leader only by a detour. No other would lead better.
+func farFromLeader(t *testing.T) (_ *rig, voter *node) {
 	const far, between = "p5", "p4"
 	var cuttable []*faultnet.Proxy
 	r := newRig(t, 5, func(opts *Options) {
@@ -51,12 +53,31 @@ func TestABigCommitLandsFromAVoterThatReachesTheLeaderOnlyByADetour(t *testing.T
 	for _, link := range cuttable {
 		link.Cut()
 	}
-	writer := r.nodes[4]
+	voter = r.nodes[4]
 	r.await("the voter with the most links to lead", func() bool {
-		s := writer.seat.standing()
+		s := voter.seat.standing()
 		return s.current && s.Leader == "p1" && s.isCutFrom(s.Leader)
 	})
+	return r, voter
+}
+
+func TestABigCommitLandsFromAVoterThatReachesTheLeaderOnlyByADetour(t *testing.T) {
+	t.Parallel()
+	r, writer := farFromLeader(t)
 	imported := &branch{name: "import"}
 	require.NoError(t, writer.set(imported, r.graph.Tree(big)))
 	r.agree(imported)
+}
+
+func TestReportsTakeTheDetourToTheLeader(t *testing.T) {
+	t.Parallel()
+	r, far := farFromLeader(t)
+	leader := r.nodes[0]
+	replica, err := leader.join("replica", 1, "")
+	require.NoError(t, err)
+	r.await("the leader to hear of the replica", func() bool {
+		replica.tell(far)
+		cluster, _ := leader.Cluster(t.Context()) // one that fails has no nodes
+		return slices.ContainsFunc(cluster.Nodes, func(m status.Member) bool { return m.Name == replica.Name && m.Age >= 0 })
+	})
 }
