@@ -92,7 +92,7 @@ func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
 		switch {
 		case g.Whole && (member.Whole < position || member.FillsHistory || unheard):
 			spread.Lacking = append(spread.Lacking, member.Name)
-		case member.Role == status.Primary: // a read there is always of the latest position
+		case member.Role == status.Primary: // a read there is of the latest position, unless it has a bound of its own
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:
 			spread.Reached++
 		default:
