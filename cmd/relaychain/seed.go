@@ -28,7 +28,7 @@ A bucket gets only the files that earlier backups under the same path lack. They
 near the node. ` + bucketHelp + `
 
 Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off, stopped or removed and so may be far behind,
-1 if it was not made, or has damage that no node could repair.
+or if the bucket's path has backups of a later epoch, 1 if it was not made, or has damage that no node could repair.
 
 Examples:
 
