@@ -459,21 +459,24 @@ func TestABackupOnARelayBringsNoRevokedTokenBack(t *testing.T) {
 
 func TestUndoingAPatternOfNodesBringsNoTokenBack(t *testing.T) {
 	t.Parallel()
-	primary := localtest.Up(t, config.Standard(1, 0, 1)).Node("primary-1")
-	govern(t, primary, "user add ann --role admin")
-	forget := func(args ...string) string {
-		return exits(t, 0, append([]string{"forget", "--node", primary.HTTP}, args...)...)
-	}
-	for name, revoke := range map[string]func(id string){
-		"by its ID":     func(id string) { forget(id, "replica-1") },
-		"as a token":    func(string) { forget("token.*", "replica-1") },
-		"with the rest": func(string) { forget("*") },
+	for name, revoking := range map[string]func(id string) []string{
+		"by its ID":     func(id string) []string { return []string{id, "replica-1"} },
+		"as a token":    func(string) []string { return []string{"token.*", "replica-1"} },
+		"with the rest": func(string) []string { return []string{"*"} },
 	} {
-		token := tokenOf(t, primary)
-		revoke(token.ID)
-		assert.Contains(t, forget("--undo", "*"), "replica-1 may join again", name)
-		assert.Contains(t, tryJoin(t, 1, token.Token), "was revoked", name)
-		forget("--undo", "token.*")
-		tryJoin(t, 0, token.Token)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary := localtest.Up(t, config.Standard(1, 0, 1)).Node("primary-1")
+			govern(t, primary, "user add ann --role admin")
+			forget := func(args ...string) string {
+				return exits(t, 0, append([]string{"forget", "--node", primary.HTTP}, args...)...)
+			}
+			token := tokenOf(t, primary)
+			forget(revoking(token.ID)...)
+			assert.Contains(t, forget("--undo", "*"), "replica-1 may join again")
+			assert.Contains(t, tryJoin(t, 1, token.Token), "was revoked")
+			forget("--undo", "token.*")
+			tryJoin(t, 0, token.Token)
+		})
 	}
 }
