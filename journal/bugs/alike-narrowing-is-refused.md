@@ -10,7 +10,7 @@
 **Cause.** The merge asked whether the new type holds every value of the old one before it saw that both sides have it.
 
 **Fix.** The base is converted, as for any other migration of both sides. A row of it that does not fit takes the form that both sides gave it.
-If they differ there, or two keys of the base become one, the table clashes.
+If they differ there, the table clashes. So do [some changes of a key, and those of a `TIMESTAMP`](alike-retyped-key-revives-deletes.md).
 
 **Test.** `internal/sql/server/testdata/migratedalike.txt`, seen to fail without the fix.
 

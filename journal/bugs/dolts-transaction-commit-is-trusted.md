@@ -13,4 +13,4 @@
 
 **Test.** `TestACommitThatDoltMadeForATransactionIsDoubtedToo` in `internal/sql/server`, seen to fail without the fix.
 
-**Cost.** A merge across the plain writes of db34dfc and earlier compares each with its parent, and doubts a column that one of them emptied.
+**Cost.** A merge across the plain writes of db34dfc and earlier, or the ALTERs of 49fb151c, compares each with its parent, and doubts a column that one of them emptied.

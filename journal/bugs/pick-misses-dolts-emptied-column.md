@@ -10,7 +10,7 @@
 **Cause.** Only the commits that a side has and the base lacks were [searched for the signs](dolt-drop-add-merges-silently.md). The base of a pick or a
 revert need not be an ancestor. And reverts were not searched at all.
 
-**Fix.** `foreignSteps` looks both ways, and a revert of Dolt's is searched backwards.
+**Fix.** `foreignSteps` looks both ways, and a revert of Dolt's is searched backwards if it follows another commit of Dolt's.
 
 **Test.** `TestNoValueOfAColumnThatDoltMayHaveAddedAgainGoesIntoTheOldOne` in `internal/sql/server`, seen to fail without the fix.
 

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 )
 
@@ -49,13 +51,48 @@ func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), emptiedColumn)
 }
 
-func TestARevertOfDoltsIsDoubtedUnlessItNamesWhatItBringsBack(t *testing.T) {
-	for undone, answer := range map[string]string{
-		"migration": emptiedColumn,
-		"migration\n\nDropped and added again: column \"v\" of table \"t\"": "merge successful",
+func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
+	const named = "migration\n\nDropped and added again: column \"v\" of table \"t\""
+	for _, tc := range []struct {
+		undone, answer string
+		followsDolt    bool
+	}{{"migration", emptiedColumn, true}, {"migration", "merge successful", false}, {named, "merge successful", true}} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must(addW, "CALL dolt_branch('work')")
+		if tc.followsDolt {
+			commitUnmarked(t, node, "migration")
+		}
+		c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE `db/work`.t SET w = 5 WHERE id = 2")
+		commitUnmarked(t, node, "Revert "+strconv.Quote(tc.undone))
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), tc.answer, tc)
+	}
+}
+
+func TestAColumnThatWasEmptyAllAlongIsNotDoubted(t *testing.T) {
+	const zero = "ALTER TABLE t DROP w; ALTER TABLE t ADD w INT DEFAULT 0"
+	for before, work := range map[string]string{
+		zero: "ALTER TABLE t MODIFY w BIGINT DEFAULT 0",
+		zero + "; ALTER TABLE t DROP PRIMARY KEY, ADD UNIQUE (id)": "UPDATE t SET v = 21 WHERE id = 2",
 	} {
-		c := committedByDolt(t, "Revert "+strconv.Quote(undone), "DO 1", fillW)
-		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer)
+		c := squashedByDolt(t, before, work)
+		c.must("CALL dolt_merge('edit')")
+		c.expect("SELECT w FROM t ORDER BY id", "1; 0")
+	}
+}
+
+func TestAnUnmarkedRevertOfAReloadKeepsAColumnThatWasOnceRenamed(t *testing.T) {
+	for _, isDroppedFirst := range []bool{false, true} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must("ALTER TABLE t RENAME COLUMN v TO w", "CALL dolt_branch('edit')", "CALL dolt_branch('work')",
+			"INSERT INTO `db/edit`.t VALUES (3, 30)", "DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, w INT)")
+		if isDroppedFirst {
+			c.must("DROP TABLE t")
+		}
+		commitUnmarked(t, node, `Revert "reload"`)
+		c.must("CALL dolt_merge('edit')")
+		c.expect("SELECT w FROM t", "10; 20; 30")
 	}
 }
 
@@ -100,4 +137,15 @@ func TestAnAmendedRevertIsStillARevert(t *testing.T) {
 		c.must("CALL dolt_merge('old')")
 		c.expect("SELECT w FROM t", "1; 5")
 	}
+}
+
+func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, "CALL dolt_branch('work')", dropW, addW, "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", dropW)
+	commitUnmarked(t, node, `Revert "all three"`)
+	answer := c.ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge refused")
+	})
 }

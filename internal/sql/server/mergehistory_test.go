@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 	"github.com/relaychain/relaychain/internal/sql/pushcheck"
 )
 
@@ -35,12 +36,19 @@ func squashedByDolt(t *testing.T, before string, work ...string) testClient {
 }
 
 func committedByDolt(t *testing.T, message, before string, work ...string) testClient {
-	ctx, node := t.Context(), newNode(t)
+	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	c.must(strings.Split("ALTER TABLE t ADD w INT; "+before, "; ")...)
 	c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1",
 		"CALL dolt_branch('work')", "USE `db/work`")
 	c.must(append(work, "USE db")...)
+	commitUnmarked(t, node, message)
+	return c
+}
+
+// commitUnmarked gives main the tables of the branch work, as Dolt or an earlier release would.
+func commitUnmarked(t *testing.T, node *repotest.Node, message string) {
+	ctx := t.Context()
 	refs, _ := remotetest.Refs(t, node, "db")
 	view, err := node.Read(ctx, repo.Need{})
 	require.NoError(t, err)
@@ -53,7 +61,6 @@ func committedByDolt(t *testing.T, message, before string, work ...string) testC
 		require.NoError(t, err)
 		return map[string]chunk.Addr{"refs/heads/main": squash.Addr}
 	})
-	return c
 }
 
 const fillW, dropW, addW = "UPDATE t SET w = 5 WHERE id = 2", "ALTER TABLE t DROP w", "ALTER TABLE t ADD w INT"

@@ -281,7 +281,8 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 	}
 	for _, l := range a.own {
 		if l.unsure = l.unsure || unsure; !recreated {
-			l.become(a.table, pairColumns(old.layout, a.table.layout, false, leg.Origins), d.time, leg)
+			sources := pairColumns(old.layout, a.table.layout, false, leg.Origins)
+			l.become(a.table, l.withFirstTags(sources, a.table, leg), d.time, leg)
 			continue
 		}
 		l.noteStranger(a.table, leg)

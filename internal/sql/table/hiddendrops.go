@@ -177,8 +177,21 @@ func suspect(ctx *sql.Context, store Store, step Step, former, name string) (s s
 	}
 	s.refilled = !to.Keyless && touched == d.From.Entries && removed > 0
 	written, err = d.root.withOnlyDefaults(ctx, name, d.To.contents, written)
+	if err != nil {
+		return s, err
+	}
+	// Bytes also differ after a change of type, or an edit of a row without a key. A column that was empty has lost nothing.
+	var wereEmpty []int
 	for _, i := range written {
-		s.emptied = append(s.emptied, to.Columns[i].Tag)
+		if from.Columns[sources[i]].Default == to.Columns[i].Default {
+			wereEmpty = append(wereEmpty, sources[i])
+		}
+	}
+	wereEmpty, err = d.root.withOnlyDefaults(ctx, former, d.From.contents, wereEmpty)
+	for _, i := range written {
+		if !slices.Contains(wereEmpty, sources[i]) {
+			s.emptied = append(s.emptied, to.Columns[i].Tag)
+		}
 	}
 	return s, err
 }

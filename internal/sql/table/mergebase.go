@@ -96,7 +96,9 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 // refitted takes a row of the base that does not fit the new types, so that each side has changed or deleted it.
 // It gives what both have made of it, which may be no row, and refuses if they may differ.
 func (r *rowMerger) refitted(ctx *sql.Context, row layout.Row, misfit error) (layout.Row, error) {
-	if l := r.ours.layout; !l.Keyless && ordersAlike(r.base.layout, l) {
+	old, l := r.base.layout, r.ours.layout
+	mayHaveNewKey := changesColumn(old, l, func(was, is *layout.Column) bool { return narrowsKey(old, was, is) })
+	if !l.Keyless && !mayHaveNewKey && ordersAlike(old, l) {
 		ours, ourErr := r.ours.maps[0].Find(ctx, &r.root.storage, l.Primary, row.Key)
 		theirs, theirErr := r.theirs.maps[0].Find(ctx, &r.root.storage, l.Primary, row.Key)
 		if err := cmp.Or(ourErr, theirErr); err != nil || sameRow(ours, theirs) {

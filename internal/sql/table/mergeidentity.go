@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -148,9 +149,29 @@ func sameColumn(l *layout.Layout, position int, other *layout.Layout) int {
 
 // convertible reports whether rows of one layout keep their identity and their values in another.
 func convertible(from, to *layout.Layout) bool {
-	return from.ID == to.ID || keepsIdentity(from, to) && !changesColumn(from, to, func(was, is *layout.Column) bool {
-		return was.Bounds != is.Bounds && is.Bounds != "" || !layout.Holds(is.Codec.Type, was.Codec.Type)
+	return from.ID == to.ID || keepsIdentity(from, to) && !changesColumn(from, to, losesValues)
+}
+
+// canMigrate reports whether a merge can give the base a schema that both sides have. It must then get the keys that they
+// got, and values that do not depend on its session's time zone.
+func canMigrate(from, to *layout.Layout) bool {
+	return keepsIdentity(from, to) && !changesColumn(from, to, func(was, is *layout.Column) bool {
+		old, later := was.Codec.Type, is.Codec.Type
+		isCutExactly := layout.Holds(old, later) && (types.IsInteger(old) || types.IsText(old))
+		return types.IsTimestampType(old) != types.IsTimestampType(later) || narrowsKey(from, was, is) && !isCutExactly
 	})
+}
+
+// narrowsKey takes a column of a layout, and its later form. Without a primary key, a unique one may pair the rows.
+func narrowsKey(l *layout.Layout, was, is *layout.Column) bool {
+	standsIn := func(index *layout.Index) bool {
+		return l.Keyless && index.Unique && slices.Contains(tagsOf(l, index), was.Tag)
+	}
+	return losesValues(was, is) && (was.Place.InKey || slices.ContainsFunc(l.Indexes, standsIn))
+}
+
+func losesValues(was, is *layout.Column) bool {
+	return was.Bounds != is.Bounds && is.Bounds != "" || !layout.Holds(is.Codec.Type, was.Codec.Type)
 }
 
 // keepsIdentity reports whether a layout has the key of another, and puts no formula in the place of a value or a key.

@@ -173,12 +173,18 @@ func (r *rowMerger) rewrittenTwice(ctx *sql.Context) (bool, error) {
 	if _, err := trial.retag(); err != nil {
 		return false, err
 	}
+	old := trial.base.layout
 	if err := trial.migrateBase(ctx); isConflict(err) {
 		return after < before, nil
 	} else if err != nil {
 		return false, err
 	}
-	differ, err := r.root.differ(ctx, trial.base, trial.ours)
+	migrated, migratedErr := trial.withOnly(ctx, trial.base, old)
+	both, bothErr := trial.withOnly(ctx, trial.ours, old)
+	if err := cmp.Or(migratedErr, bothErr); err != nil {
+		return false, err
+	}
+	differ, err := r.root.differ(ctx, migrated, both)
 	if err != nil {
 		return false, err
 	}
@@ -189,6 +195,29 @@ func (r *rowMerger) rewrittenTwice(ctx *sql.Context) (bool, error) {
 		}
 	}
 	return false, ctx.Err()
+}
+
+// withOnly gives a table with NULL in the columns that an earlier layout lacks.
+func (r *rowMerger) withOnly(ctx *sql.Context, table *contents, old *layout.Layout) (*contents, error) {
+	l := table.layout
+	if keepsColumns(l, old) {
+		return table, nil
+	}
+	own := rowMerger{trio: r.trio}
+	own.base = table
+	err := own.rewriteBase(ctx, l, func(c *coder, row layout.Row) (layout.Row, error) {
+		values, err := c.DecodeStored(ctx, row)
+		if err != nil {
+			return row, err
+		}
+		for i := range values {
+			if sameColumn(l, i, old) < 0 {
+				values[i] = nil
+			}
+		}
+		return c.EncodeUnchecked(ctx, values, layout.Row{})
+	})
+	return own.base, err
 }
 
 // countCopies gives the number of a table's rows, equal ones included.

@@ -64,7 +64,7 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 		}
 	}
 	isInKey := func(position int) bool { return ours.layout.Columns[position].Place.InKey }
-	isMigratedAlike := ours.layout.ID == theirs.layout.ID && keepsIdentity(base.layout, ours.layout)
+	isMigratedAlike := ours.layout.ID == theirs.layout.ID && canMigrate(base.layout, ours.layout)
 	if !isMigratedAlike && !convertible(base.layout, ours.layout) || slices.ContainsFunc(r.byUs.replaced, isInKey) {
 		return errInconvertible
 	}

@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // A revert does not show how far back it went. A later merge assumes that it brings back what was dropped last, with the
@@ -74,12 +76,28 @@ func (t *broughtTable) takesPlaceOfCopy(theirs int) bool {
 }
 
 // returnsWithTags takes a table that gets the vacant name of this one. A revert restores it with the tags that it had.
+// If it has no other names than this one, those are surer: this one may have been loaded anew.
 func (l *tableLife) returnsWithTags(later *contents, leg Leg) bool {
-	return leg.IsRevert && shareTag(l.table.layout, later.layout)
+	isUnknown := func(c layout.Column) bool { return l.table.layout.ColumnByName(c.Name) < 0 }
+	return leg.IsRevert && shareTag(l.table.layout, later.layout) && slices.ContainsFunc(later.layout.Columns, isUnknown)
 }
 
 // noteStranger takes a table that gets the name of this one. If a revert restores it with other tags, the two were created
 // under different names, as if a rename had put it there.
 func (l *tableLife) noteStranger(later *contents, leg Leg) {
 	l.displaced = l.displaced || leg.IsRevert && !shareTag(l.table.layout, later.layout)
+}
+
+// withFirstTags completes the result of pairColumns for a revert that tells nothing. If it undoes a reload, a column gets its
+// first tag back.
+func (l *columnLives) withFirstTags(sources []int, later *contents, leg Leg) []int {
+	for i, column := range later.layout.Columns {
+		if sources[i] >= 0 || !leg.IsRevert || leg.TellsAll || len(leg.Origins) > 0 {
+			continue
+		}
+		if at := slices.IndexFunc(l.columns, func(c columnLife) bool { return !c.born && c.tag == column.Tag }); !slices.Contains(sources, at) {
+			sources[i] = at
+		}
+	}
+	return sources
 }

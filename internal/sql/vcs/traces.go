@@ -62,23 +62,24 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 		return table.Traces{}, err
 	}
 	own, err := m.tracesOver(ctx, c.Commit, parents)
-	own.MayHideDrops = mayHideDrops(c) && (parents[0].Root != c.Root || hasDoubts(c.Message))
+	own.MayHideDrops = mayHideDrops(c) && (isUntold(c, parents[0]) && parents[0].Root != c.Root || hasDoubts(c.Message))
 	return own, err
 }
 
 // mayHideDrops reports whether a commit may have dropped and added again a column or a table without a trace, or stands
 // for one that may.
 func mayHideDrops(c *commit.Commit) bool {
-	return len(c.Parents) == 1 && (isUntold(c) || hasDoubts(c.Message))
+	return len(c.Parents) == 1 && (c.IsForeign() || hasDoubts(c.Message))
 }
 
-// isUntold is false of a revert that names what it has made anew, as one of an earlier release does.
-func isUntold(c *commit.Commit) bool {
+// isUntold reports whether only its tables could show that. Earlier releases did not mark their reverts either. So one
+// counts only if it names nothing that it has made anew, and follows another commit that may be Dolt's.
+func isUntold(c, parent *commit.Commit) bool {
 	if !c.IsForeign() || !isRevert(c.Message) {
 		return c.IsForeign()
 	}
 	origins, _ := foldedIn(c.Message)
-	return len(origins) == 0
+	return len(origins) == 0 && parent.IsForeign()
 }
 
 // foreignSteps takes the traces between the two commits, and like those looks both ways.
@@ -100,7 +101,7 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) ta
 					} else if parent == nil {
 						continue
 					}
-					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: isUntold(c), Doubts: doubtsIn(c.Message)}, nil) {
+					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: isUntold(c, parent), Doubts: doubtsIn(c.Message)}, nil) {
 						return
 					}
 				}
