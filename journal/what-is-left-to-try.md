@@ -9,7 +9,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
 - own-descending-index-is-ascending: holds for Dolt's own fields, with a real attempt. A note in a comment is untried.
 - q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.
-- stalled-disks-refuse-reads: holds for a read that the unsaved write could change. A `latest` read of another branch has one answer either way, and could be given it.
 
 ## No claim that a fix is impossible
 
