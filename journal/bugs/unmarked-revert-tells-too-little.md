@@ -7,7 +7,7 @@
 [pick-misses-dolts-emptied-column](pick-misses-dolts-emptied-column.md). 49fb151c has it too.
 
 **How it showed.** A column was dropped, added and dropped, and such a revert restored the first. A merge put an edit of the second into it. So it does
-if one commit of Dolt's dropped and added a column, and Dolt reverts that on top of a commit that was made here.
+if one commit of Dolt's dropped and added a column, and Dolt reverts that on top of a commit that was made here, or reverts its revert.
 
 **Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
 

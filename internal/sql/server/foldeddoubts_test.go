@@ -56,7 +56,12 @@ func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
 	for _, tc := range []struct {
 		undone, answer string
 		followsDolt    bool
-	}{{"migration", emptiedColumn, true}, {"migration", "merge successful", false}, {named, "merge successful", true}} {
+	}{
+		{"migration", emptiedColumn, true},
+		{"migration", "merge successful", false},
+		{named, "merge successful", true},
+		{`Revert "a first value"`, "merge successful", true},
+	} {
 		node := newNode(t)
 		c := serve(t, Options{Node: node}).withTable()
 		c.must(addW, "CALL dolt_branch('work')")

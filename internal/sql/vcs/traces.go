@@ -73,13 +73,13 @@ func mayHideDrops(c *commit.Commit) bool {
 }
 
 // isUntold reports whether only its tables could show that. Earlier releases did not mark their reverts either. So one
-// counts only if it names nothing that it has made anew, and follows another commit that may be Dolt's.
+// counts only if it undoes a change, names nothing that it has made anew, and follows another commit that may be Dolt's.
 func isUntold(c, parent *commit.Commit) bool {
 	if !c.IsForeign() || !isRevert(c.Message) {
 		return c.IsForeign()
 	}
-	origins, _ := foldedIn(c.Message)
-	return len(origins) == 0 && parent.IsForeign()
+	origins, undoes := foldedIn(c.Message)
+	return undoes && len(origins) == 0 && parent.IsForeign()
 }
 
 // foreignSteps takes the traces between the two commits, and like those looks both ways.
