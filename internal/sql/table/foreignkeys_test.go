@@ -107,7 +107,7 @@ func TestMergeLeavesNoOrphan(t *testing.T) {
 	const (
 		addChild, dropParent = "INSERT INTO c VALUES (30, 3)", "DELETE FROM p WHERE id = 3"
 		addTable             = "CREATE TABLE x (p INT, FOREIGN KEY (p) REFERENCES p (id))"
-		clash, merged        = "^error.*foreign key", "^[^e]|^e[^r]"
+		clash, merged        = "^error.*foreign key", "merge successful$"
 	)
 	for _, c := range []struct {
 		one, other []string
