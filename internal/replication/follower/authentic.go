@@ -112,7 +112,7 @@ func (f *Follower) mayReceive(ctx context.Context, e *reflog.Entry) (bool, error
 	waiting, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	if parallel.Await(waiting, asked.ended) != nil {
-		return false, slowInquiry{asked.ended}
+		return false, slowInquiry{ended: asked.ended}
 	}
 	f.mu.Lock()
 	if f.inquiry == asked {
@@ -122,6 +122,8 @@ func (f *Follower) mayReceive(ctx context.Context, e *reflog.Entry) (bool, error
 	isTrue := f.authenticity.knows(key, e)
 	if !isTrue && asked.isAnswered {
 		return false, errForged
+	} else if !isTrue && asked.hasFailed {
+		return false, errFailedInquiry
 	}
 	return isTrue, nil
 }
@@ -130,8 +132,8 @@ func (f *Follower) mayReceive(ctx context.Context, e *reflog.Entry) (bool, error
 type inquiry struct {
 	after reflog.Position
 	ended chan struct{}
-	// isAnswered may be read once it has ended.
-	isAnswered bool
+	// These may be read once it has ended.
+	isAnswered, hasFailed bool
 }
 
 // inquire returns the inquiry about the entry after a position, unless that is not the next, and how long to wait for it. A
@@ -151,6 +153,7 @@ func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Dur
 		defer close(asked.ended)
 		switch listed, err := hashesQuestion.put(ctx, f, after); {
 		case err != nil:
+			asked.hasFailed = true
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot check an entry; will try again", "after", after, "error", err) })
 		case listed.Pruned:
 			f.tell(func(now time.Duration) { f.core.Uncheckable(now, after) })

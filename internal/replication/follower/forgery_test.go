@@ -329,3 +329,24 @@ func TestNoBacklogIsAskedForAgainWhileThePrimariesAreAskedAboutIt(t *testing.T) 
 	eventually(t, func() bool { return leaf.Floor() == 1 }, "the leaf hears a later offer")
 	require.Equal(t, first, offer.Load().Subscription, "it is sent again")
 }
+
+func TestNoBacklogIsAskedForAgainWhileThePrimariesCannotBeAsked(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	o.create("main", 1)
+	var asked atomic.Int32
+	var offer atomic.Pointer[protocol.Offer]
+	leaf := o.start("leaf", status.Replica, meddler{offer: offer.Store, reply: func(service string, body []byte) []byte {
+		if service == "hashes" && asked.Add(1) <= 2 {
+			return []byte("no answer")
+		}
+		return body
+	}}.serve(o))
+	leaf.requireCurrent()
+	first := offer.Load().Subscription
+	o.secret = nil
+	o.create("old", 2)
+	leaf.requireCurrent()
+	require.Greater(t, asked.Load(), int32(2))
+	require.Equal(t, first, offer.Load().Subscription, "it is sent again")
+}

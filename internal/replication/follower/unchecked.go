@@ -3,9 +3,11 @@ package follower
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // maxUncheckedBytes bounds the records of one link that wait for an inquiry.
@@ -16,13 +18,15 @@ type slowInquiry struct{ ended <-chan struct{} }
 
 func (slowInquiry) Error() string { return "the primaries are still being asked about an entry" }
 
+var errFailedInquiry = errors.New("the primaries could not be asked about an entry")
+
 // unchecked holds the records of a connection from the first about which the primaries are being asked, so that its offers
 // and proofs are read meanwhile, and nothing is sent twice. It belongs to the goroutine that reads the connection.
 type unchecked struct {
 	arrivals []arrival
 	// bytes is their size. While it is over room, the connection waits too.
 	bytes, room int
-	// awaited is the inquiry about the first, if any.
+	// awaited is the inquiry about the first, or the pause before another. It may be nil.
 	awaited <-chan struct{}
 }
 
@@ -51,6 +55,15 @@ func (u *unchecked) flush(ctx context.Context, f *Follower) error {
 			}
 		}
 		err := f.receive(ctx, u.arrivals[0])
+		if errors.Is(err, errFailedInquiry) {
+			if u.bytes <= u.room {
+				paused := make(chan struct{})
+				time.AfterFunc(protocol.HeartbeatInterval, func() { close(paused) })
+				u.awaited = paused
+				return nil
+			}
+			err = nil // it is dropped, since a connection that is not read might keep the node from asking again
+		}
 		slow, waits := errors.AsType[slowInquiry](err)
 		if u.awaited = slow.ended; waits {
 			continue

@@ -1,0 +1,16 @@
+# A backlog of unsigned entries is sent again and again while the primaries are down
+
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of the fix of [unsigned-backlog-is-sent-again-and-again](unsigned-backlog-is-sent-again-and-again.md), at e6dac32e. No release has it.
+
+**How it showed.** A backlog of 1.4 MB took 119 MB in an outage of 6 s.
+
+**Cause.** When the question about an entry failed, the link dropped all that it held, and subscribed again.
+
+**Fix.** It keeps them, and asks again after half a second.
+
+**Test.** `TestNoBacklogIsAskedForAgainWhileThePrimariesCannotBeAsked`, seen to fail.
+
+**Cost.** A link that holds over 16 MiB, and a courier's, still drop their entries then. Otherwise they would go unread for the whole outage.
