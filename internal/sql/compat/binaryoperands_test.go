@@ -87,6 +87,7 @@ func TestADocumentIsANumberBetweenNumbersAndRefusedBesideTextsAndBytes(t *testin
 		`INSERT INTO t (j, b) VALUES ('{"n": "15", "id": 9007199254740993}', '15')`,
 	},
 		asked("SELECT j->'$.n' BETWEEN 2 AND 20, v, j->'$.id' BETWEEN 0 AND 9007199254740992 FROM t", "1,1,0"),
+		asked("SELECT CAST('1e66' AS JSON) BETWEEN 0 AND 9, 7 BETWEEN CAST('-1e300' AS JSON) AND 7, CAST('-1e-40' AS JSON) BETWEEN 0 AND 9", "0,1,0"),
 		asked("SELECT j->'$.n' >= '1' AND j->'$.n' <= '2', j->>'$.n' BETWEEN '1' AND '2' FROM t", "1,1"),
 		compattest.Case{Query: "DELETE FROM t WHERE j->'$.n' BETWEEN '1' AND '2'", Want: "error: 1235", Refused: true},
 		compattest.Case{Query: "SELECT j->'$.n' > b FROM t", Want: "error: 1235", Refused: true})

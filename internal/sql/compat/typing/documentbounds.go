@@ -3,11 +3,13 @@ package typing
 import (
 	"slices"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -37,13 +39,41 @@ func boundDocuments(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 	case isBetween && has(types.IsFloat):
 		return castChildren(ctx, e, len(operands), types.IsJSON, types.Float64)
 	case isBetween && has(types.IsNumber):
-		return castChildren(ctx, e, len(operands), types.IsJSON, types.InternalDecimalType)
+		for i, operand := range operands {
+			if types.IsJSON(operand.Type(ctx)) {
+				operands[i] = nearestDecimal.Of(ctx, operand)
+			}
+		}
+		exact, err := e.WithChildren(ctx, operands...)
+		return exact, transform.NewTree, err
 	case isBetween && !(types.IsNull(ctx, between.Lower) && types.IsNull(ctx, between.Upper)):
 		return refused(ctx, e, "BETWEEN would compare the text of a JSON value, with its quotes; take that with ->> or JSON_UNQUOTE, or say >= and <=")
 	case slices.ContainsFunc(operands, func(operand sql.Expression) bool { return isComputedBytes(ctx, operand) }):
 		return refused(ctx, e, "a JSON value cannot be compared with bytes; CONVERT them to a text first")
 	}
 	return e, transform.SameTree, nil
+}
+
+// nearestDecimal is a document's number, within the sizes that the engine's decimals have. It would make 0 of any other.
+var nearestDecimal = functions.Formula{
+	Names: "nearest_decimal", Fewest: 1, Most: 1, Result: functions.AlwaysOf(types.InternalDecimalType),
+	Evaluate: func(c *functions.Evaluation) (any, error) {
+		number, err := coerce.NumberOf(c.Ctx, c.Args[0].Value, c.Args[0].Typ)
+		if err != nil {
+			return nil, err
+		}
+		exact := number.Decimal(c.Ctx)
+		largest, least := apd.New(9, types.DecimalTypeMaxPrecision-1), apd.New(1, -types.DecimalTypeMaxScale)
+		switch size := new(apd.Decimal).Abs(exact); {
+		case size.Cmp(largest) > 0:
+			largest.Negative = exact.Negative
+			return largest, nil
+		case !size.IsZero() && size.Cmp(least) < 0:
+			least.Negative = exact.Negative
+			return least, nil
+		}
+		return exact, nil
+	},
 }
 
 // refused fails a comparison once it has a document to compare.
