@@ -22,18 +22,19 @@ type ownLateness struct {
 }
 
 // noteUnconfirmed looks once more after a voter was added, and then keeps what it saw: the group's entries count as confirmed.
+// It must not read the log, since damage that nobody else has needed would then end an only primary.
 func (l *leadership) noteUnconfirmed() {
 	own, s := &l.lateness, l.seat.standing()
 	isAlone := len(s.Members) == 1 && len(s.others()) == 0
 	if !isAlone && !own.wasAlone {
 		return
 	}
-	view := l.store.View()
-	defer view.Release()
+	last, confirmed := l.seat.machine.Times()
+	head := l.store.Head()
 	if own.wasAlone = isAlone; isAlone {
-		own.alone = repo.Lateness{From: view.Head().Epoch.Start, After: max(0, l.seat.machine.ConfirmedTime().UnixMicro())}
+		own.alone = repo.Lateness{From: head.Epoch.Start, After: max(0, confirmed.UnixMicro())}
 	}
-	own.alone.Through, own.hasUnconfirmed = view.Head().Position, repo.LastEvent(view).Time.UnixMicro() > own.alone.After
+	own.alone.Through, own.hasUnconfirmed = head.Position, last.UnixMicro() > own.alone.After
 }
 
 // recordLateness puts in doubt what a lone voter dated before other nodes said that its clock is slow. It takes that

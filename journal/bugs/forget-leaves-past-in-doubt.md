@@ -17,4 +17,5 @@ primary's clock, before that restarts, still takes the doubt back.
 
 **Test.** `TestTheDoubtOfEarlierEntriesEndsIfTheFollowersClockWasTheWrongOne`.
 
-**Cost.** The refusal stays.
+**Cost.** The refusal stays. So it does after a second voter with a fast clock, if the primary restarts before that clock is set, which a later
+test showed.

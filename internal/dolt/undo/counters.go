@@ -17,6 +17,12 @@ import (
 
 // A table that comes back goes on with its AUTO_INCREMENT counter, which a promotion finds by its ceiling.
 
+// endedCounter has the deletes of a counter's properties, and their entry.
+type endedCounter struct {
+	at      reflog.Position
+	deletes []reflog.Change
+}
+
 // noteCounters keeps the properties of a counter if the last entry that touched any of them deleted its ceiling. Gaps from
 // another time may have been used since.
 func (u *undoing) noteCounters(event reflog.Event) {
@@ -31,24 +37,30 @@ func (u *undoing) noteCounters(event reflog.Event) {
 		deletes := slices.DeleteFunc(changes, func(c reflog.Change) bool { return c.Kind != reflog.Delete })
 		isCeiling := func(c reflog.Change) bool { return c.Ref.Name == property.CounterPrefix+"/"+table }
 		if delete(u.counters, table); slices.ContainsFunc(deletes, isCeiling) {
-			u.counters[table] = deletes
+			u.counters[table] = endedCounter{event.Position, deletes}
 		}
 	}
 }
 
-// restoreCounters leaves out the tables that some branch has. Those were made again since, and count from 1.
-func (u *undoing) restoreCounters(ctx context.Context, view repo.View, p *reflog.Proposal) error {
+// restoreCounters leaves out a table that was made again, and so counts from 1, unless each branch that has it goes back
+// to before that.
+func (u *undoing) restoreCounters(ctx context.Context, view repo.View, spans map[string]span, p *reflog.Proposal) error {
 	gone := maps.Clone(u.counters)
 	for branch, err := range view.Refs(u.database, refname.BranchPrefix) {
 		if err != nil || len(gone) == 0 {
 			return err
 		}
-		if err := eachTable(ctx, view, branch.Target, func(name string) { delete(gone, property.CounterKey(name)) }); err != nil {
+		s, goesBack := spans[branch.Name]
+		if err := eachTable(ctx, view, branch.Target, func(name string) {
+			if key := property.CounterKey(name); !goesBack || s.then.Exists() && s.from > gone[key].at {
+				delete(gone, key)
+			}
+		}); err != nil {
 			return err
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(gone)) {
-		for _, deleted := range gone[table] {
+		for _, deleted := range gone[table].deletes {
 			p.Updates = append(p.Updates, reflog.Update{Name: deleted.Ref.Name, Target: deleted.Old})
 		}
 	}

@@ -119,14 +119,18 @@ func addTable(t *testing.T, node repo.Node, branch, rows string) {
 func TestNoCeilingComesBackOverANewTable(t *testing.T) {
 	const ceiling = property.Property(property.CounterPrefix + "/content")
 	for _, pattern := range []access.Pattern{"atlas", "atlas/edit"} {
-		for isMadeAgain, left := range map[bool]string{false: "100", true: ""} {
-			node := newNode(t)
+		for _, isMadeAgain := range []bool{false, true} {
+			node, left := newNode(t), "100"
 			addTable(t, node, "edit", "old")
 			setProperty(t, node, ceiling, "100")
 			point(t, node, "edit")
 			setProperty(t, node, ceiling, "")
 			if isMadeAgain {
-				addTable(t, node, "main", "new")
+				addTable(t, node, "edit", "new")
+				addTable(t, node, "later", "new")
+			}
+			if isMadeAgain && pattern != "atlas" { // the new table stays on the later branch
+				left = ""
 			}
 			_, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: pattern, Position: 3, Apply: true})
 			require.NoError(t, err)

@@ -89,7 +89,7 @@ func RunWith(ctx context.Context, node repo.Node, archive Archive, author reflog
 	}
 	u := &undoing{
 		Request: request, node: node, archive: archive, stage: stage, author: author, database: database,
-		whole: refs == "*", spans: map[string]span{}, counters: map[string][]reflog.Change{},
+		whole: refs == "*", spans: map[string]span{}, counters: map[string]endedCounter{},
 	}
 	defer func() { u.stage.Close() }()
 	for range maxTries {
@@ -125,7 +125,7 @@ type undoing struct {
 	spread spread
 	drops  drops
 	// counters has, by table, the deletes that ended the AUTO_INCREMENT counters which are gone.
-	counters map[string][]reflog.Change
+	counters map[string]endedCounter
 }
 
 func (u *undoing) try(ctx context.Context) (Plan, error) {
@@ -156,7 +156,7 @@ func (u *undoing) try(ctx context.Context) (Plan, error) {
 	if len(plan.Steps) == 0 {
 		return plan, u.checkExists(view)
 	}
-	if err := u.restoreCounters(ctx, view, proposal); err != nil {
+	if err := u.restoreCounters(ctx, view, spans, proposal); err != nil {
 		return Plan{}, err
 	}
 	objection := u.complete(ctx, view, proposal)

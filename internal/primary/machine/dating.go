@@ -21,8 +21,11 @@ type dating struct {
 	confirmed time.Time
 }
 
-// ConfirmedTime is that of the last entry whose time another clock agreed with. It is zero if the epoch has none.
-func (m *Machine) ConfirmedTime() time.Time { return time.UnixMicro(m.confirmed.Load()) }
+// Times gives that of the last entry, and that of the last one which another clock agreed with. The latter is zero if the epoch has none.
+func (m *Machine) Times() (last, confirmed time.Time) {
+	d := m.dates.Load()
+	return d.last, d.confirmed
+}
 
 // next dates the entry at a position. It takes the earliest time that a voter's clock gives, so that a clock which is in
 // doubt cannot hold up the times of later entries.

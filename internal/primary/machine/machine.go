@@ -25,16 +25,16 @@ import (
 var ErrNoSecret = errors.New("the primary's key file lacks the group's secret, which follows the key: put back the whole file")
 
 // Machine applies committed commands to a store. The same commands give the same bytes on every voter.
-// One goroutine drives it; any may call State, ConfirmedTime, Next and CheckAhead.
+// One goroutine drives it; any may call State, Times, Next and CheckAhead.
 type Machine struct {
 	store  *store.Store
 	format chunk.Format
 	signer *reflog.Signer
 	progress
 	state atomic.Pointer[State]
-	// confirmed is that of the dating, in microseconds.
-	confirmed atomic.Int64
-	policies  access.Policies
+	// dates is the dating, for other goroutines.
+	dates    atomic.Pointer[dating]
+	policies access.Policies
 	// mayLack is set by AllowLoss.
 	mayLack bool
 }
@@ -70,7 +70,7 @@ func (m *Machine) Reload() error {
 
 func (m *Machine) advance(p progress) {
 	m.progress = p
-	m.confirmed.Store(p.dating.confirmed.UnixMicro())
+	m.dates.Store(new(p.dating))
 }
 
 // State is safe for concurrent use. Callers must not change the result.
