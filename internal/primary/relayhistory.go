@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
@@ -48,8 +49,11 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 	waits := backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute}
 	var answered, copied, failed []keeper // of those that have answered, copied have nothing more
 	var notBefore time.Time
-	isComplete, _ := h.isComplete() // in doubt it is not
-	h.beganComplete.Store(isComplete)
+	// Damage that this finds ends an only primary, so it waits until there is somebody to copy from.
+	lookOnce := sync.OnceFunc(func() {
+		isComplete, _ := h.isComplete() // in doubt it is not
+		h.beganComplete.Store(isComplete)
+	})
 	for began, wait := time.Now(), waits.Shortest; parallel.Sleep(ctx, waits.Shortest); {
 		floor := h.seat.roster().Rules.Floor
 		if max(h.store.Oldest(), h.store.Head().Epoch.Start) <= floor || h.lacksHistory() {
@@ -60,6 +64,9 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 			continue
 		}
 		keepers := h.keepers()
+		if len(keepers) > 0 {
+			lookOnce()
+		}
 		answered = slices.DeleteFunc(answered, func(k keeper) bool { return !slices.Contains(keepers, k) })
 		copied = slices.DeleteFunc(copied, func(k keeper) bool { return !slices.Contains(answered, k) })
 		h.noteUncopied(keepers, copied, floor)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,4 +164,20 @@ func TestAVoterThatTheGroupNeedsGoesOnPastItsDamagedRefs(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) { assert.Contains(c, damaged.LogTail(50), "copying the data afresh") })
 	addPlaces(t, sound, 4, 4)
 	awaitPlaces(t, "1,3,4", damaged, sound, heir)
+}
+
+func TestAnOnlyPrimaryServesWhileNobodyNeedsItsDamagedEntry(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	only := c.Node("primary-1")
+	addPlaces(t, only, 1, 1)
+	_, err := connect(t, only.DSN("atlas")).Exec("CALL dolt_branch('long-ago')")
+	require.NoError(t, err)
+	addPlaces(t, only, 2, 2)
+	require.NoError(t, only.Stop())
+	exits(t, 0, "promote", "--config", only.Config, "--yes", "--force")
+	spoilText(t, filepath.Join(only.Data, "*.log"), "long-ago")
+	start(t, c, only)
+	assert.Never(t, func() bool { return strings.Contains(only.LogTail(20), "damaged") }, 2*time.Second, time.Second/10)
+	addPlaces(t, only, 3, 3)
 }
