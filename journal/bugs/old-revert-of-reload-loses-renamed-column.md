@@ -13,4 +13,4 @@
 
 **Test.** `TestAnUnmarkedRevertOfAReloadKeepsAColumnThatWasOnceRenamed`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** [An old revert of a swap of names and a drop](old-revert-of-swap-and-drop-clashes.md) clashes.

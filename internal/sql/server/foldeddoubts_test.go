@@ -154,3 +154,20 @@ func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testi
 		assert.Contains(t, answer, "merge refused")
 	})
 }
+
+func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEdit(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, "CALL dolt_branch('work')", "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1",
+		"CALL dolt_branch('added')", "INSERT INTO `db/added`.t VALUES (3, 30, 300)",
+		"ALTER TABLE t RENAME COLUMN v TO z", "ALTER TABLE t RENAME COLUMN w TO v", "ALTER TABLE t RENAME COLUMN z TO w", "DROP TABLE t")
+	commitUnmarked(t, node, `Revert "all four"`)
+	c.must("INSERT INTO t (id) VALUES (9)")
+	c.ask("CALL dolt_merge('added')")
+	require.Contains(t, []string{"", "30,300"}, c.ask("SELECT v, w FROM t WHERE id = 3"), "the values have changed places")
+	answer := c.ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "old-revert-of-swap-and-drop-clashes", "merge refused", func(t require.TestingT) {
+		require.Contains(t, answer, "merge successful")
+		assert.Equal(t, "10,1", c.ask("SELECT v, w FROM t WHERE id = 1"))
+	})
+}

@@ -121,12 +121,16 @@ func pairColumns(old, later *layout.Layout, recreated bool, origins []Origin) []
 
 // mayBeReload reports whether the columns have the same names in the same order, and yet a tag has passed to another.
 func mayBeReload(old, later *layout.Layout) bool {
-	hasPassed := func(c layout.Column) bool {
+	return slices.EqualFunc(old.Columns, later.Columns, func(a, b layout.Column) bool { return a.Name == b.Name }) &&
+		passesTag(old, later)
+}
+
+// passesTag reports whether any tag has another name in a later layout.
+func passesTag(old, later *layout.Layout) bool {
+	return slices.ContainsFunc(later.Columns, func(c layout.Column) bool {
 		at := old.ColumnByTag(c.Tag)
 		return at >= 0 && old.Columns[at].Name != c.Name
-	}
-	return slices.EqualFunc(old.Columns, later.Columns, func(a, b layout.Column) bool { return a.Name == b.Name }) &&
-		slices.ContainsFunc(later.Columns, hasPassed)
+	})
 }
 
 // recreate is become for a table that was made anew.

@@ -242,7 +242,9 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 	}
 	for _, l := range a.others {
 		l.noteStranger(a.table, leg)
-		l.recreate(a.table, a.wasVacant && a.source == "" && l.returnsWithTags(a.table, leg), d.time, leg)
+		returns := a.wasVacant && a.source == ""
+		l.unsure = l.unsure || returns && l.returnsInDoubt(a.table, leg)
+		l.recreate(a.table, returns && l.returnsWithTags(a.table, leg), d.time, leg)
 	}
 	lives := slices.Concat(a.own, a.others)
 	if len(lives) == 0 || lives[0].displaced {

@@ -82,6 +82,16 @@ func (l *tableLife) returnsWithTags(later *contents, leg Leg) bool {
 	return leg.IsRevert && shareTag(l.table.layout, later.layout) && slices.ContainsFunc(later.layout.Columns, isUnknown)
 }
 
+// returnsInDoubt is for a revert that tells nothing. If names and tags disagree, the tags hold only if they are the first ones.
+func (l *tableLife) returnsInDoubt(later *contents, leg Leg) bool {
+	if !leg.IsRevert || leg.TellsAll || slices.ContainsFunc(leg.Origins, func(o Origin) bool { return o.Kind == Continues }) {
+		return false
+	}
+	old := l.table.layout
+	wasRetagged := !slices.EqualFunc(l.columns, old.Columns, func(life columnLife, c layout.Column) bool { return life.tag == c.Tag })
+	return passesTag(old, later.layout) && (wasRetagged || !l.returnsWithTags(later, leg))
+}
+
 // noteStranger takes a table that gets the name of this one. If a revert restores it with other tags, the two were created
 // under different names, as if a rename had put it there.
 func (l *tableLife) noteStranger(later *contents, leg Leg) {
