@@ -42,7 +42,12 @@ connections for other reasons gets an error too, on any node.
 **Tried and failed.** Failing every `UNLOCK TABLES` whose lock was overtaken was weighed, and not built: it would fail each sound dump under writes.
 A snapshot that needs the leader [failed lone readers in an outage](pooled-table-lock-fails-in-outage.md).
 
-**Why the cases on other nodes stay.** The lock's node sees the same as in an ordinary fault or under an ordinary table lock, and the worker's node the same
+**One case had a fix, which was given up by choice.** At 34803198 a snapshot that could not ask the leader was refused, so a worker on a cut-off node could not
+tear a dump. Now only `UNLOCK TABLES` notices it, and not if the holder disconnects, ignores the error, or has a table lock that looks ordinary.
+Such a worker sends what a lone snapshot does. Refusing both failed every consistent snapshot at a replica in every outage, which 49fb151c answered.
+The tear needs a dump that is spread over nodes, a fault and such a holder together, and 49fb151c has it too.
+
+**Why the other cases on other nodes stay.** The lock's node sees the same as in an ordinary fault or under an ordinary table lock, and the worker's node the same
 as for any reader. Failing either [was a bug](silent-leader-fails-sound-dump.md) of its own.
 
 **Why the cases on the lock's own node stay.** One connection locks and reads table A. A write to A and B is confirmed at a primary. A connection of another

@@ -21,3 +21,4 @@ overtaken and its holder has read nothing.
 **Cost.** In the outage, `UNLOCK TABLES` of a global lock still gets error 1213, after 5 s. That cannot be avoided. Cut two replicas apart, with a lock and a
 worker on one and a worker on the other. The first sees a dump on one node, and the second a lone snapshot, so one of those must fail.
 For the same reason a dump depends on every follower that may answer reads.
+And a worker on a cut-off node is no longer refused, so it [tears a dump](parallel-dump-still-torn.md) whose holder never heeds `UNLOCK TABLES`.

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -349,4 +350,26 @@ func TestNoBacklogIsAskedForAgainWhileThePrimariesCannotBeAsked(t *testing.T) {
 	leaf.requireCurrent()
 	require.Greater(t, asked.Load(), int32(2))
 	require.Equal(t, first, offer.Load().Subscription, "it is sent again")
+}
+
+func TestAFullLinkDropsNoBacklogWhileThePrimariesCannotBeAsked(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	o.create("main", 1)
+	leaf := o.start("leaf", status.Replica, meddler{reply: func(service string, body []byte) []byte {
+		if service == "hashes" {
+			return []byte("no answer")
+		}
+		return body
+	}}.serve(o))
+	leaf.requireCurrent()
+	o.secret = nil
+	o.create("old", 1)
+	records, err := o.store.Records(leaf.store.Head().Position, 0)
+	require.NoError(t, err)
+	isKept, err := leaf.KeepsOnAFullLink(t.Context(), records[0])
+	require.NoError(t, err)
+	knownbug.Open(t, "unsigned-backlog-is-sent-again-in-outage", "must be sent again", func(t require.TestingT) {
+		require.True(t, isKept, "it is dropped, and must be sent again")
+	})
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +57,32 @@ func TestAWorkerThatCannotAskTheLeaderReadsThePositionOfALockWhoseHolderDisconne
 	here.connectOtherProgram().must("UPDATE t SET v = 0")
 	answers := worker.ask(snapshot) + holder.ask("COMMIT RELEASE") + worker.ask(sumOfT)
 	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
+}
+
+func TestALockWhoseNodeHasDiedRefusesNoLaterDump(t *testing.T) {
+	node := dyingNode{newNode(t), new(atomic.Bool)}
+	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node.Node})
+	first := here.withTable()
+	first.must("FLUSH TABLES WITH READ LOCK")
+	node.isDead.Store(true)
+	first.must("COMMIT RELEASE")
+	there.connectOtherProgram().must("UPDATE t SET v = 0")
+	there.connect("db").must("FLUSH TABLES WITH READ LOCK")
+	answer := there.connect("db").ask(snapshot)
+	knownbug.Open(t, "abandoned-lock-refuses-next-dump", "on another node", func(t require.TestingT) { require.Empty(t, answer) })
+}
+
+// dyingNode tells the leader nothing once it is dead.
+type dyingNode struct {
+	*repotest.Node
+	isDead *atomic.Bool
+}
+
+func (n dyingNode) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	if n.isDead.Load() {
+		return repo.LockNews{}, errNoLeader
+	}
+	return n.Node.PostLock(ctx, note)
 }
 
 // lateNode answers the first roll call only when the second comes, and the leader has given up on it by then.
