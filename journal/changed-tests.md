@@ -758,4 +758,15 @@ write, since the relay could fall silent while the writer was braked. All were j
 | `TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite` | It asserted the refusal of a read that the proof does not cover | That read is an expected failure again |
 | `TestAFollowersSlowClockPutsNoEarlierEntryInDoubt` | A bound of 1 s became one of a minute | It demands the exact margin |
 | The tests of a lock's namesake and of mirrored shapes | They took any error | They demand its number |
-| The follower's tests of a forced branch | Three forces became one, and the expected failure looks only once | Not mended |
+| The follower's tests of a forced branch | Three forces became one, and the expected failure looks only once | They force twice, and the expected failure waits 3 s |
+
+## From 1ec6be20 to cc5775d1
+
+A third such reading. No seed or limit was loosened, and all were as strict but for these.
+
+| Test | Finding | Outcome |
+|---|---|---|
+| `paralleldump_test.go` | Two refusals of a consistent snapshot became successes | Meant: [the refusal was a bug.](bugs/pooled-table-lock-fails-in-outage.md) The dump that can now be torn is an expected failure |
+| `forgery_test.go` | The leaf is stopped while the entries are made | Justified. The old form failed 4 of 210 runs at 1ec6be20, and the new one none |
+| `foldeddoubts_test.go` | It asserted an open bug's outcome | An expected failure |
+| `races_test.go` and `migratedalike.txt` | Each lost a case | They have them again |

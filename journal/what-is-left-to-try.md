@@ -1,11 +1,16 @@
 # What is left to try
 
-A model-run reading, apart from their authors, of the arguments and expected failures of the known issues at `1ec6be20`. The cures that it suggests were
+A model-run reading, apart from their authors, of the arguments and expected failures of the known issues, last at `cc5775d1`. The cures that it suggests were
 not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
+- lone-clock-misleads-undo: holds for a node that has never heard another. One that has could keep its doubt across a restart, until another clock agrees. Ending the doubt at a `forget` is a choice, which cures a refusal.
 - older-formula-differs-from-query: two real attempts, and it holds for stored rows. Formulas of floats are shown as what they compute. The same is untried for the rest: a `CASE` of texts might be shown with `LIKE`, which also goes letter by letter.
+- parallel-dump-still-torn: holds on the lock's node. For a cut-off worker it is a choice: a refusal was built, and taken back since it stopped all consistent snapshots in an outage.
+- dump-program-by-pid: a real partial fix, but no proof. A roll call for each worker is untried.
+- older-view-rebinds: a real partial fix, but no proof. Binding a view's names by the commit that made it is untried.
+- delete-on-write-passes-as-by-hand: holds for Dolt before 2.0. After a cut connection, a refusal would cost only a rerun, and is untried.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
 - own-descending-index-is-ascending: holds for Dolt's own fields, with a real attempt. A note in a comment is untried.
 - q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.
@@ -18,12 +23,12 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 ## The argument holds
 
 - rolled-back-voters-reuse-position: holds, given that a plain restart must serve without its followers. Only a wait at each start would help, and only where a follower is known.
-- lone-clock-misleads-undo: holds for a node that hears no other while its clock is wrong, which is all that is left of it.
 - dolt-drop-add-merges-silently: holds, since the commits have equal hashes.
 - raw-shapes-stay-mirrored: holds, since the rows have equal bytes. Its test asks for the refusal of a sound row, and would take any error for a cure.
 - crash-while-one-down: holds for a reboot and for a restarted witness, after real partial fixes.
 - reboot-waits-for-relays: holds. Its test can pass only if old disks take writes again.
-- delete-on-write-passes-as-by-hand: holds for old releases and cut connections, which are all that a partial fix has left.
+- reboot-witnesses-lag: holds, given that an ordinary power loss must need no operator. Three rules were built.
+- wait-misses-unproven-replica, skewed-promotions-stop-newer and forced-token-hides-joined-replicas: each holds for what a partial fix has left.
 - q34: holds, and was shown with Dolt's own files.
 - forced-branch-keeps-replica-full: holds, and two real attempts lost data.
 - q28: holds by arithmetic, with a real attempt. It needs no expected failure.

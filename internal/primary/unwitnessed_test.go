@@ -59,6 +59,23 @@ func TestTheSlowClockOfAClustersOnlyNodePutsNoWriteBeforeAnEarlierTime(t *testin
 	})
 }
 
+func TestTheDoubtOfASlowClockOutlastsARestartWhileItsFollowerIsSilent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, withClockOff(-time.Hour))
+	n := r.nodes[0]
+	main := n.create("main", small)
+	n.clocks.NoteFollower("relay", true, time.Now(), n.clocks.Stamp())
+	require.True(t, n.writesAfter(main))
+	require.NoError(t, n.store.Sync(t.Context()))
+	n.stop()
+	n.start()
+	r.awaitReady(n)
+	isAfter := n.writesAfter(main)
+	knownbug.Open(t, "lone-clock-misleads-undo", "counts as made before", func(t require.TestingT) {
+		require.True(t, isAfter, "the write counts as made before a time that it followed")
+	})
+}
+
 func TestRebootedVotersServeWhileTheirFollowersAreAway(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, nil)

@@ -17,4 +17,5 @@ if joined replicas raised it, once their clocks no longer count, after 10 minute
 **Test.** `TestADoubtEndsOnceTheJoinedReplicaThatRaisedItHasLeft`, which was an expected failure, and `TestADoubtEndsOnceAllWhoRaisedItAreForgotten`,
 in `internal/primary/clocks`.
 
-**Cost.** If it was the primary's clock that was wrong, the node is then as blind as [one that never had a follower.](lone-clock-misleads-undo.md)
+**Cost.** If it was the primary's clock that was wrong, the node is then as blind as [one that never had a follower,](lone-clock-misleads-undo.md)
+and can give a wrong past. That is a choice. The promise exempts a primary with no other node, and 49fb151c was as blind.

@@ -139,6 +139,26 @@ func TestNoCeilingComesBackOverANewTable(t *testing.T) {
 	}
 }
 
+func TestAnUndoOfOneUsersChangeLeavesANewTableWithoutTheOldCeiling(t *testing.T) {
+	const ceiling = property.Property(property.CounterPrefix + "/content")
+	node := newNode(t)
+	setProperty(t, node, ceiling, "100")
+	setProperty(t, node, ceiling, "")
+	addTable(t, node, "main", "new")
+	view, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	main, err := view.Ref(reflog.Ref{Database: "atlas", Name: "refs/heads/main"})
+	require.NoError(t, err)
+	junk := reflog.Update{Name: "refs/heads/junk", Target: main.Target}
+	_, err = node.Submit(t.Context(), &reflog.Proposal{Author: reflog.Author{User: "bot"}, Database: "atlas", Updates: []reflog.Update{junk}}, nil)
+	require.NoError(t, err)
+	plan, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas", By: "bot", Position: 2, Apply: true})
+	require.NoError(t, err)
+	require.Len(t, plan.Steps, 1)
+	assert.Empty(t, textOf(t, node, ceiling))
+}
+
 func TestACountersGapsComeBackOnlyWithTheCeilingThatTheyWentWith(t *testing.T) {
 	const ceiling, gaps = property.Property(property.CounterPrefix + "/content"), property.Property(property.CounterPrefix + "-gaps/content")
 	for _, c := range []struct {
