@@ -192,6 +192,12 @@ func (i *instance) listTokens(r *http.Request) ([]decision.Token, error) {
 	return valid, err
 }
 
+// isOnlyMember is false for a voter that was removed from a group of two.
+func (i *instance) isOnlyMember() bool {
+	members := i.group.Voters()
+	return len(members) == 1 && members[0].Name == i.Config().Name
+}
+
 func (i *instance) isVoter(name string) bool {
 	for _, voter := range i.group.Voters() {
 		if voter.Name == name {
@@ -207,7 +213,7 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 	namesakes := i.savedNamesakes()
 	for saved := maps.Clone(namesakes); parallel.Sleep(ctx, orphanInterval); {
 		edit, wasShutOut := decision.Edit{Joined: true}, i.users.WatchShutOut()
-		tokens, isAlone := i.group.Decided().Tokens, len(i.group.Voters()) == 1
+		tokens, isAlone := i.group.Decided().Tokens, i.isOnlyMember()
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
 		for id, token := range tokens {
 			own := token.Node == i.Config().Name

@@ -197,3 +197,22 @@ func TestAServedBackupLetsItsUsersInAndFollowsTheUsersFile(t *testing.T) {
 	editOwnUsers(t, primary, "", "remove", "auditor")
 	eventually(t, func(c *assert.CollectT) { assert.ErrorContains(c, logIn("auditor"), "1045") })
 }
+
+func TestARemovedVoterEndsNoTokenOfTheOneThatStays(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(2, 0, 0))
+	staying, removed := c.Node("primary-1"), c.Node("primary-2")
+	cfg, err := config.Load(removed.Config)
+	require.NoError(t, err)
+	text, err := os.ReadFile(cfg.Users)
+	own := filepath.Join(t.TempDir(), "users.toml")
+	require.NoError(t, errors.Join(err, os.WriteFile(own, text, 0o600), removed.Stop(),
+		removed.Edit(func(n *config.Node) error { n.Users = own; return nil })))
+	start(t, c, removed)
+	editOwnUsers(t, staying, userPassword, "add", "ops", "--role", "admin")
+	eventually(t, func(c *assert.CollectT) { assert.NoError(c, connectAs(t, "ops", staying, "").Ping()) })
+	token := tokenOf(t, staying, "--user", "ops", "--password", userPassword)
+	exits(t, 0, "voter", "remove", "--node", staying.HTTP, removed.Name)
+	time.Sleep(2 * time.Second) // several of its looks for orphaned tokens
+	tryJoin(t, 0, token.Token, "--primary", staying.HTTP)
+}
