@@ -17,7 +17,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## No claim that a fix is impossible
 
-- unmarked-revert-tells-too-little: compare the restored values with those of each dropped column, and clash if two fit. Its second case has no expected failure.
+- unmarked-revert-tells-too-little: compare the restored values with those of each dropped column, and clash if two fit.
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
 
 ## The argument holds

@@ -16,4 +16,4 @@ So it did after a revert of the first drop alone, and a column that came back in
 **Test.** `internal/sql/server/testdata/revivals.txt`, seen to fail without the fix.
 
 **Cost.** A revert that restores a column reads the commits since then that added, dropped or renamed one. The reverts of Dolt and of earlier releases have
-no such line, and count as restoring the latest.
+no such line, and count as restoring the latest, which [is an open bug](unmarked-revert-tells-too-little.md).

@@ -16,4 +16,4 @@ one that hides nothing.
 
 **Test.** `TestWhatStandsForACommitOfDoltsKeepsItsDoubts` in `internal/sql/server`, seen to fail without the fix.
 
-**Cost.** These compare each such commit of Dolt's with its parent. Squashes that earlier releases made have no such lines.
+**Cost.** These compare each such commit of Dolt's with its parent. What earlier releases squashed or amended has no such lines, and [is an open bug](unmarked-revert-tells-too-little.md).

@@ -12,7 +12,7 @@
 **Fix.** An unmarked revert is searched only if its parent is unmarked too, which no plain write of 49fb151c is. The ALTERs showed
 [a false sign](dolt-edit-doubts-untouched-column.md), which is gone.
 
-**Test.** `TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts`, seen to fail without the fix.
+**Test.** `TestAnUnmarkedRevertOfAPlainWriteThatClearedAColumnIsNotDoubted`, and the script that showed it.
 
 **Cost.** A merge across such an `ALTER` still compares the table with its earlier version: the test measured 0.26 to 0.6 s for a million rows.
 [Dolt's revert on top of a commit made here](unmarked-revert-tells-too-little.md) is not searched.

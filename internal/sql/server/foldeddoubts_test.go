@@ -53,25 +53,40 @@ func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
 
 func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
 	const named = "migration\n\nDropped and added again: column \"v\" of table \"t\""
-	for _, tc := range []struct {
-		undone, answer string
-		followsDolt    bool
-	}{
-		{"migration", emptiedColumn, true},
-		{"migration", "merge successful", false},
-		{named, "merge successful", true},
-		{`Revert "a first value"`, "merge successful", true},
+	for undone, answer := range map[string]string{
+		"migration": emptiedColumn, named: "merge successful", `Revert "a first value"`: "merge successful",
 	} {
 		node := newNode(t)
 		c := serve(t, Options{Node: node}).withTable()
 		c.must(addW, "CALL dolt_branch('work')")
-		if tc.followsDolt {
-			commitUnmarked(t, node, "migration")
-		}
+		commitUnmarked(t, node, "migration")
 		c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE `db/work`.t SET w = 5 WHERE id = 2")
-		commitUnmarked(t, node, "Revert "+strconv.Quote(tc.undone))
-		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), tc.answer, tc)
+		commitUnmarked(t, node, "Revert "+strconv.Quote(undone))
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer, undone)
 	}
+}
+
+func TestAnUnmarkedRevertOfAPlainWriteThatClearedAColumnIsNotDoubted(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, "CALL dolt_branch('work')", "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE t SET w = NULL")
+	commitUnmarked(t, node, "Revert "+strconv.Quote(commit.UnnamedMessage))
+	c.must("CALL dolt_merge('edit')")
+	c.expect("SELECT w FROM t", "1; 5")
+}
+
+func TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, "CALL dolt_branch('before')", "CALL dolt_branch('work')", "USE `db/work`", dropW, addW, "USE db")
+	commitUnmarked(t, node, "migration")
+	c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE t SET v = 21 WHERE id = 2",
+		"CALL dolt_branch('-f', 'work', 'before')", "UPDATE `db/work`.t SET v = 21 WHERE id = 2")
+	commitUnmarked(t, node, `Revert "migration"`)
+	answer := c.ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge refused")
+	})
 }
 
 func TestAColumnThatWasEmptyAllAlongIsNotDoubted(t *testing.T) {
