@@ -151,7 +151,7 @@ func TestAnUndoOfOneUsersChangeLeavesANewTableWithoutTheOldCeiling(t *testing.T)
 	main, err := view.Ref(reflog.Ref{Database: "atlas", Name: "refs/heads/main"})
 	require.NoError(t, err)
 	junk := reflog.Update{Name: "refs/heads/junk", Target: main.Target}
-	_, err = node.Submit(t.Context(), &reflog.Proposal{Author: reflog.Author{User: "bot"}, Database: "atlas", Updates: []reflog.Update{junk}}, nil)
+	_, err = node.Submit(t.Context(), &reflog.Proposal{Author: reflog.Author{Name: "bot"}, Database: "atlas", Updates: []reflog.Update{junk}}, nil)
 	require.NoError(t, err)
 	plan, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas", By: "bot", Position: 2, Apply: true})
 	require.NoError(t, err)
