@@ -37,6 +37,4 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 These come from independent, model-run tests of the fixes.
 
-- Bytes `LIKE _latin1 x'E9'` go by that letter's UTF-8. `GROUP_CONCAT` of a subquery's `FLOAT` has fewer digits than in MySQL.
-- `CONCAT(TIMESTAMP(?))` of a `DATE` parameter lacks MySQL's `.000000`. Such a parameter is `IN (SELECT ...)` a text of its day with another time, and not in MySQL.
 - Each revert of a revert doubles the backslashes in its message, and the 23rd in a row is refused for its 16 MiB. That is no bug: Dolt 2.3.0 gives the same lengths, as far as the twelfth that was compared.

@@ -21,3 +21,5 @@
 **Cost.** `doc->'$.day' BETWEEN '2024-01-01' AND '2025-01-01'` gave the rows that its writer meant, where MySQL gives none. It now gets error 1235,
 and needs `->>`. A definition still compares it as documents. So does one with a `BIGINT` among numeric bounds, since a sum would round that.
 `CREATE TABLE ... LIKE` of an older table that compares an `ENUM` with bytes is refused. Its `SHOW CREATE TABLE` text loads.
+
+What still differs is [an open bug](rarest-spellings-differ.md).

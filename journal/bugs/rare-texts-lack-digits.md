@@ -25,3 +25,5 @@ float with a text, which [Types](../../docs/reference/types.md) lists, and a `DA
 `TestADatetimeParameterThatIsReadAsATextHasSixDigits` in `internal/sql/server`.
 
 **Cost.** Such texts are longer than under 49fb151c. Each plan is walked once more.
+
+What still differs is [an open bug](rarest-spellings-differ.md).

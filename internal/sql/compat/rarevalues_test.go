@@ -245,3 +245,18 @@ func TestEachBranchAmongFloatsIsSpeltByItself(t *testing.T) {
 		asked("SELECT CONCAT(IF(f = 0, f, price)), v FROM t", "1.500,1.500"),
 		asked("SELECT CONCAT(IF(d, 1.50, d)), CONCAT(CASE WHEN d THEN f ELSE d END) FROM u", "1.50,0.1"))
 }
+
+func TestAMemberAmongBytesAndANumberKeepsItsNumberInAFormula(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (e ENUM('ab'), b VARBINARY(9), v INT AS (e IN (b, 1)))", "INSERT INTO t (e, b) VALUES ('ab', 'x')",
+	}, asked("SELECT v FROM t", "1"))
+}
+
+func TestTheRarestSpellingsAreMySQLs(t *testing.T) {
+	const bug = "rarest-spellings-differ"
+	compattest.Run(t, []string{"CREATE TABLE t (id INT, f FLOAT)", "INSERT INTO t VALUES (1, 1.1)"},
+		compattest.Case{Query: "SELECT x'c3a9' LIKE _latin1 x'e9'", Want: "0", OpenBug: bug, Wrong: "1"},
+		compattest.Case{
+			Query: "SELECT GROUP_CONCAT((SELECT MAX(f) FROM t) ORDER BY id) FROM t", Want: "1.100000023841858", OpenBug: bug, Wrong: "1.1",
+		})
+}
