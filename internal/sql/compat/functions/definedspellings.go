@@ -132,8 +132,7 @@ func memberBesideBytes(ctx *sql.Context, comparison sql.Expression) (sql.Express
 		if list, ok := others[0].(expression.Tuple); ok {
 			others = list
 		}
-		isNumber := func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) } // beside which a member is one too
-		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, winsAsBytes) && !slices.ContainsFunc(others, isNumber) {
+		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, winsAsBytes) {
 			sides[i] = newBinary(ctx, side)
 			return comparison.WithChildren(ctx, sides...)
 		}
