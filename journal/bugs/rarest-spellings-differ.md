@@ -12,12 +12,9 @@
 - A `DATE` parameter is `IN (SELECT ...)` a text of its day with another time.
 - Bytes `LIKE _latin1 x'E9'` go by that letter's UTF-8.
 - A formula compares a document as such in a `BETWEEN` that has a `BIGINT`, where a query reads the text `"15"` as a number.
-- A new formula `an_enum IN (a_varbinary, 1)` misses the member's number. That is a regression: 34803198 has MySQL's answer.
 
 **Cause.** Each takes a path that those fixes do not see. They were not traced further.
 
-**Fix.** For the `ENUM`, `memberBesideBytes` (`functions/definedspellings.go`) should leave a list with a number alone. That passed its test in
-31fb5981, but had no wider run. None was tried for the rest.
+**Fix.** None was tried.
 
-**Test.** The expected failure `TestTheRarestSpellingsAreMySQLs` in `internal/sql/compat` has `GROUP_CONCAT` and `LIKE`.
-`TestAMemberAmongBytesAndANumberKeepsItsNumberInAFormula` beside it is one too. The others have none.
+**Test.** The expected failure `TestTheRarestSpellingsAreMySQLs` in `internal/sql/compat` has `GROUP_CONCAT` and `LIKE`. The others have none.

@@ -249,7 +249,7 @@ func TestEachBranchAmongFloatsIsSpeltByItself(t *testing.T) {
 func TestAMemberAmongBytesAndANumberKeepsItsNumberInAFormula(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (e ENUM('ab'), b VARBINARY(9), v INT AS (e IN (b, 1)))", "INSERT INTO t (e, b) VALUES ('ab', 'x')",
-	}, compattest.Case{Query: "SELECT v FROM t", Want: "1", OpenBug: "rarest-spellings-differ", Wrong: "0"})
+	}, asked("SELECT v FROM t", "1"))
 }
 
 func TestTheRarestSpellingsAreMySQLs(t *testing.T) {

@@ -132,7 +132,8 @@ func memberBesideBytes(ctx *sql.Context, comparison sql.Expression) (sql.Express
 		if list, ok := others[0].(expression.Tuple); ok {
 			others = list
 		}
-		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, winsAsBytes) {
+		isNumber := func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) } // beside which a member is one too
+		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, winsAsBytes) && !slices.ContainsFunc(others, isNumber) {
 			sides[i] = newBinary(ctx, side)
 			return comparison.WithChildren(ctx, sides...)
 		}
