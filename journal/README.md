@@ -199,4 +199,6 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-group](leads-group.md): leads about the primary group, promotions and restores
 - [leads-links](leads-links.md): leads on delivery between nodes
 - [leads-values](leads-values.md): leads about SQL's answers
+- [the-last-check-of-the-fixes](the-last-check-of-the-fixes.md): storms, upgrades and scripts on the mended program, with the runs that failed
+- [results-of-earlier-releases](results-of-earlier-releases.md): what the storms gave before
 - [what-is-left-to-try](what-is-left-to-try.md): what is left to try

@@ -768,5 +768,5 @@ A third such reading. No seed or limit was loosened, and all were as strict but 
 |---|---|---|
 | `paralleldump_test.go` | Two refusals of a consistent snapshot became successes | Meant: [the refusal was a bug.](bugs/pooled-table-lock-fails-in-outage.md) The dump that can now be torn is an expected failure |
 | `forgery_test.go` | The leaf is stopped while the entries are made | Justified. The old form failed 4 of 210 runs at 1ec6be20, and the new one none |
-| `foldeddoubts_test.go` | It asserted an open bug's outcome | An expected failure |
+| `foldeddoubts_test.go` | It asserted an open bug's outcome | An expected failure, but for the revert of a revert |
 | `races_test.go` and `migratedalike.txt` | Each lost a case | They have them again |

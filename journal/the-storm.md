@@ -160,7 +160,7 @@ It does not show that all 25 were of that kind.
 
 ## The final check
 
-[promises.md](../docs/promises.md#the-result) has the counts of the long run, which was made once, at `6319cbd`. That is the program of `1d120bf` with a stricter judge.
+[Another page](results-of-earlier-releases.md) has the counts of the long run, which was made once, at `6319cbd`. That is the program of `1d120bf` with a stricter judge.
 Its schedule is `test/faults/testdata/long-storm.jsonl.gz`. It failed with 16 violations of "available". The 108 findings of damage all had a cause.
 Three reads failed on a damaged disk, as they may. No log has a cycle, or a Raft log that could not be replayed.
 

@@ -46,3 +46,25 @@ The same benchmark, in three alternating runs. The first pair was again the slow
 
 The p99 is unchanged, and the biggest edits take a sixth longer. The slowest small edit is confirmed 9 ms later, for a cause that was not sought. The round trips that
 consistent snapshots and generated keys gained were not timed.
+
+## With all fixes
+
+The same two benchmarks, in three alternating runs. The host was busy during the first two runs of `49fb151c`, whose cores waited 53 and 37 s for it. The others waited under 6 s.
+
+| | `49fb151c` | `8e3b4a24` |
+|---|---|---|
+| Median lag, ms | 88, 71, 63 | 61, 65, 61 |
+| p99 from the commit, ms | 328, 334, 228 | 225, 268, 240 |
+| The worst lag, ms | 738, 584, 477 | 454, 652, 502 |
+| Up to 10,000 rows until all have read them, p99 ms | 736, 581, 418 | 461, 640, 499 |
+| A merge on the long history, median ms | 2.3, 2.9, 2.5 | 4.1, 5.3, 4.1 |
+| A pick there | 2.8, 3.8, 2.6 | 6.6, 9.7, 7.8 |
+| A revert there | 1.2, 1.5, 1.1 | 1.3, 2.2, 1.3 |
+| A consistent snapshot at a replica, on loopback | 0.2, 0.4, 0.2 | 2.7, 3.3, 3.0 |
+| A global read lock and its end there | 0.3, 0.3, 0.4 | 15, 19, 16 |
+
+Three pairs before these, at `6290ba6a`, were worse disturbed: their p99 was 278, 1,572 and 833 ms against 218, 835 and 229. By the quiet runs, the lag is unchanged and the biggest edits
+take a fifth longer. Such a merge takes 1.6 times as long, and a pick almost three times. Snapshots and read locks now cost round trips to the leader.
+
+Testers timed two more, on a busy machine. A merge across an `ALTER` that 49fb151c made takes 0.3 to 0.6 s for each million rows, where it took 0.01 s. A pick across 1,500 commits
+of Dolt's takes 0.35 to 0.7 s, where it took 0.02 to 0.11 s.

@@ -816,7 +816,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [A slow lone primary that first meets other voters still gives the wrong past](added-voters-leave-slow-past-trusted.md) |
 | 1 | fixed | [A subquery's alias took the references to an outer one in another case](alias-case-captures-outer-table.md) |
+| 1 | fixed | [After the same change of a key's type on both sides, a merge brings back deleted rows](alike-retyped-key-revives-deletes.md) |
+| 1 | fixed | [After a revert's message is amended, a merge writes into the wrong column](amended-revert-forgets-added-column.md) |
 | 1 | fixed | [A backlog of scattered updates fills a voter's disk for good](backlog-fills-voter-for-good.md) |
 | 1 | fixed | [`POST /v1/promote` promotes a voter that lacks confirmed writes](bare-order-promotes-unasked.md) |
 | 1 | fixed | [A variable of a binary load is a text, where MySQL's is bytes](binary-load-convert-loses-bytes.md) |
@@ -840,18 +843,22 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [The quotient of a decimal parameter is rounded by how that was spelt](divided-parameter-loses-places.md) |
 | 1 | fixed | [After an ALTER in Dolt, an index gave the primary key's values swapped](dolt-alter-swaps-index-keys.md) |
 | 1 | open | [An old edit merges into a column that one commit of Dolt's dropped and added again](dolt-drop-add-merges-silently.md) |
+| 1 | fixed | [Dolt's edit in a keyless table, or a wider type, counts as emptying other columns](dolt-edit-doubts-untouched-column.md) |
+| 1 | fixed | [A commit that Dolt's `@@dolt_transaction_commit` made is not doubted](dolts-transaction-commit-is-trusted.md) |
+| 1 | fixed | [The backup of a drill outranks all later ones of the living cluster](drill-outranks-living-backups.md) |
 | 1 | fixed | [A relay of a backup on trial stops the living cluster](drill-relay-stops-living-cluster.md) |
 | 1 | fixed | [A foreign key that has been dropped still deletes children](dropped-foreign-key-still-cascades.md) |
 | 1 | fixed | [A loaded dump has other checks and views, or stops at a zero byte](dump-changes-carriage-returns.md) |
 | 1 | fixed | [A loaded dump has lost the CR of a formula or a default](dump-drops-carriage-return.md) |
 | 1 | fixed | [A dump stops at the '' that INSERT IGNORE has stored in an ENUM](dump-of-empty-enum-does-not-load.md) |
 | 1 | fixed | [A dump stops at the first VECTOR](dump-of-vector-does-not-load.md) |
+| 1 | fixed | [A merge loses a delete if both sides dropped the column that told two rows apart](equal-keyless-tables-lose-a-delete.md) |
 | 1 | fixed | [Equal renames lost deletes and edits if a name was used twice](equal-renames-lose-deletes-again.md) |
 | 1 | fixed | [A `BEGIN` that fails leaves a transaction open, which swallows later writes](failed-begin-swallows-later-writes.md) |
 | 1 | fixed | [Consumers that catch up with the feed kill the node](feed-consumers-kill-node.md) |
 | 1 | fixed | [A write just after a lone primary's start escapes the doubt of its fast clock, and `undo` goes too far](first-write-escapes-clock-doubt.md) |
 | 1 | fixed | [One flipped bit in the milestone halts a sound voter](flipped-milestone-halts-voter.md) |
-| 1 | fixed | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
+| 1 | open | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
 | 1 | fixed | [A pattern does not forget a listed replica that was readmitted while it was down](forget-pattern-misses-readmitted.md) |
 | 1 | fixed | [A relay that a branch had outgrown stayed full and stale after its delete](full-relay-never-recovers.md) |
 | 1 | fixed | [One amend made a full replica drop all of main, and its promotion then deleted main](full-replica-drops-amended-branch.md) |
@@ -865,13 +872,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A load skips rows as duplicates although they are deleted before it lands](load-skips-rows-deleted-meanwhile.md) |
 | 1 | open | [A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
 | 1 | fixed | [One flipped bit in an archive's manifest loses its whole past](manifest-rot-loses-archives-past.md) |
-| 1 | open | [A merge silently brings back a dropped foreign key, whose cascade then deletes rows](merge-revives-dropped-foreign-key.md) |
+| 1 | fixed | [A merge silently brings back a dropped foreign key, whose cascade then deletes rows](merge-revives-dropped-foreign-key.md) |
 | 1 | fixed | [A query that reads rows and takes a named lock lets its transaction move on, and an update is lost](named-lock-moves-snapshot.md) |
 | 1 | fixed | [A monitor sees and ends the connections of an admin of its name](namesake-reads-and-kills-admin.md) |
 | 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
 | 1 | fixed | [An open transaction escapes a new foreign key](new-foreign-key-is-skipped.md) |
 | 1 | fixed | [The promotion of a new replica makes a relay erase the only copy of the history](new-replicas-promotion-erases-history.md) |
 | 1 | fixed | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
+| 1 | fixed | [A reload that 49fb151c reverted makes a once-renamed column count as a new one](old-revert-of-reload-loses-renamed-column.md) |
 | 1 | fixed | [Open transactions with long texts kill a primary](open-transactions-kill-primary.md) |
 | 1 | fixed | [Two seeds overlap, and `restore` gives the older](overlapping-seeds-take-restore-back.md) |
 | 1 | fixed | [A dump stops at the greatest FLOAT, a zero byte in a default, or a backquote in a check](own-dump-does-not-load.md) |
@@ -879,6 +887,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A stopped replica's partial copy takes the place of a path's backup](partial-seed-becomes-latest.md) |
 | 1 | fixed | [A backup of a moment before the upgrade readmits forgotten names](past-seed-readmits-forgotten.md) |
 | 1 | fixed | [A voter that awaits an import runs out of memory](patches-exhaust-voters-memory.md) |
+| 1 | fixed | [A pick or a revert misses a column that one commit of Dolt's dropped and added again](pick-misses-dolts-emptied-column.md) |
 | 1 | fixed | [A cherry-pick wrote a value into another column](pick-writes-into-other-column.md) |
 | 1 | fixed | [A picked rename of a scratch table discarded that table](picked-swap-loses-column.md) |
 | 1 | fixed | [After a power loss a voter takes its next start for its first, and waits for no follower](power-loss-makes-a-first-start.md) |
@@ -888,13 +897,17 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [After the promotion of a replica, the relays drop all their history](promoted-replica-prunes-relays.md) |
 | 1 | fixed | [A follower that stopped before the first token is promoted without a question about joined replicas](promotion-before-first-token.md) |
 | 1 | fixed | [After a node with a fast clock is promoted, `undo` and `AS OF` go back to before the promotion](promotion-escapes-clock-doubt.md) |
+| 1 | fixed | [A token outlives its maker's password, if that changes before a follower is promoted](promotion-keeps-token-of-old-password.md) |
 | 1 | fixed | [With Dolt's push on write, a delete during an outage never arrives](push-on-write-loses-delete.md) |
 | 1 | fixed | [Dolt's push on write removes a row that the cluster has confirmed](push-on-write-overwrites-confirmed.md) |
 | 1 | fixed | [A pushed commit could hide a dropped column from later merges](pushed-landmark-hides-drop.md) |
 | 1 | fixed | [A push brings rows that break a CHECK](pushed-rows-skip-checks.md) |
 | 1 | fixed | [A quoted user variable is another variable after INTO and USING](quoted-variable-is-null.md) |
+| 1 | fixed | [After a revert of a range, a merge drops the values of a column that is there](range-revert-loses-renamed-column.md) |
+| 1 | fixed | [A revert is taken to bring back the wrong one of two columns of one name](range-revert-revives-wrong-column.md) |
 | 1 | open | [Shapes that db34dfc or an earlier release loaded as MySQL's raw bytes stay mirrored](raw-shapes-stay-mirrored.md) |
 | 1 | open | [Followers that lag vouch for a primary whose disk was rolled back](reboot-witnesses-lag.md) |
+| 1 | fixed | [A new relay counts as whole before it has the history](relay-is-whole-without-its-history.md) |
 | 1 | fixed | [Whoever has a relay's key can give its followers a false history](relay-key-forges-history.md) |
 | 1 | fixed | [After a dump was reloaded, a merge put values into the wrong columns](reload-makes-merge-swap-columns.md) |
 | 1 | fixed | [After a reload, a merged foreign key held another column](reload-moves-merged-foreign-key.md) |
@@ -908,6 +921,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed, and never released | [A voter that restarts in its backlog never catches up](restart-in-backlog-strands-voter.md) |
 | 1 | fixed | [A mirror follows a restore that its source collects at once](restore-then-gc-followed.md) |
 | 1 | fixed | [A voter that was replaced counts towards the half that lets a promotion skip joined replicas](retired-voter-vouches-for-promotion.md) |
+| 1 | fixed | [After a revert of renames and a DROP TABLE, a merge moves values to another column](reverted-drop-swaps-columns.md) |
 | 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
 | 1 | fixed | [Run as root, `promote` takes a service account's restored volume for a survivor](root-promotion-keeps-revoked-token.md) |
 | 1 | fixed | [Damage to an archive's refs, log or index makes its past unreadable](rot-in-refs-or-log-loses-archives-past.md) |
@@ -918,7 +932,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A relay that has served from a seed is promoted as if it were a backup](seeded-relay-passes-for-backup.md) |
 | 1 | fixed | [`SERIALIZABLE` readers kill a replica](serializable-readers-kill-replica.md) |
 | 1 | fixed | [A shape was said to be stored in a `VARCHAR` that is too short](shape-in-varchar-unmeasured.md) |
+| 1 | fixed | [A roll call that arrives late forgives a worker that read past the lock](slow-link-forgives-torn-dump.md) |
 | 1 | fixed | [One client that pauses disarms `memory_limit`](slow-reader-disarms-memory-limit.md) |
+| 1 | fixed | [A squash, a picked range or an amend forgets that Dolt emptied a column](squash-forgets-dolts-emptied-column.md) |
 | 1 | fixed | [A stored `CASE kind WHEN 'strasse'` does not match 'straße'](stored-case-misses-equal-text.md) |
 | 1 | fixed | [A large id that is sent as a text matches its neighbours in a computed BIGINT](text-id-deletes-its-neighbours.md) |
 | 1 | fixed | [After the promotion of a replica with little room, an archive lost deleted branches that a relay had](tight-promotion-ends-archives-hold.md) |
@@ -926,19 +942,27 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A token outlives its maker's password, if that changes in a restart](token-outlives-new-password.md) |
 | 1 | fixed | [A full replica pruned no log, so branch churn took its last block](tombstones-fill-replica-for-good.md) |
 | 1 | fixed | [A full replica had neither version of a forced branch, and its promotion deleted the branch](trade-loses-both-versions.md) |
+| 1 | fixed | [`forget --undo '*'` brings revoked tokens back](undo-of-pattern-revives-token.md) |
 | 1 | fixed, and never released | [A unique index on a `CAST` to text takes equal texts](unique-cast-takes-twins.md) |
 | 1 | fixed | [A unique index on `IFNULL(code, '')` ignores case, so `REPLACE` deletes another row](unique-ifnull-ignores-case.md) |
 | 1 | fixed | [A unique index on a whole TEXT, an expression or a prefix takes equal values](unique-text-takes-twins.md) |
+| 1 | open | [After a revert by Dolt or an earlier release, an edit can merge into another column of its name](unmarked-revert-tells-too-little.md) |
+| 1 | fixed | [The ALTERs and reverts of 49fb151c count as Dolt's hidden drops](upgrade-doubts-own-alters.md) |
 | 1 | fixed, and never released | [A backup that `verify` calls whole keeps a rotten chunk, and a write after the restore is lost to it](verified-backup-loses-later-write.md) |
 | 1 | fixed | [`verify` removes the past from an archive's backup](verify-collects-archives-backup.md) |
 | 1 | fixed, and never released | [`verify --data` removes the past from an archive's backup whose pack was cut short](verify-still-collects-archives-backup.md) |
+| 1 | fixed | [`voter add` ends the wait of a primary that was put back from a copy, and positions are used twice](voter-add-ends-copys-wait.md) |
+| 1 | fixed | [`voter add` of the lost primary's name revives a token that ended with its maker's password](voter-add-revives-ended-token.md) |
+| 1 | fixed | [After a plain `UPDATE` in Dolt, a merge with a winner leaves out the other side's new rows](winner-drops-new-rows-after-dolt-update.md) |
+| 1 | fixed | [A worker on another node that takes a read lock of its own escapes the roll call](workers-own-lock-hides-torn-dump.md) |
 | 2 | fixed | [After a restore, `AS OF` and `seed --at` a time in the lost stretch give the older state](as-of-answers-for-lost-time.md) |
 | 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
 | 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
 | 2 | fixed | [A transaction that waited for a lock named with `active_branch()` misses the last holder's work](branch-named-lock-reads-old.md) |
-| 2 | open | [LIKE and BETWEEN misread bytes, and a binary load stores the wrong answers](cast-to-binary-like-ignores-case.md) |
+| 2 | fixed | [LIKE and BETWEEN misread bytes, and a binary load stores the wrong answers](cast-to-binary-like-ignores-case.md) |
 | 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
 | 2 | fixed | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
+| 2 | fixed | [A pass waits without end for a wholly full disk](collection-waits-for-full-disk.md) |
 | 2 | fixed | [A replica that fills in from a courier needs ten times the room, and never gets whole](courier-copy-outgrows-replica.md) |
 | 2 | open | [A voter whose machine crashes while another is down stops the group](crash-while-one-down.md) |
 | 2 | fixed, and never released | [An archive that was cut off for a moment never copies what a promotion gave up](cut-archive-never-reclaims.md) |
@@ -946,6 +970,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A DATETIME parameter matches no computed TIME, and a DATE fails in a row or a call](date-parameter-regressions.md) |
 | 2 | fixed | [A `DELETE` counts rows that its own cascade has deleted first](delete-counts-cascaded-rows.md) |
 | 2 | open | [Some deletes and tags of Dolt's push on write are taken, although the route is refused](delete-on-write-passes-as-by-hand.md) |
+| 2 | fixed | [A float from a correlated subquery of a derived table gains digits in a text](derived-subquery-float-has-more-digits.md) |
 | 2 | fixed | [A descending index from a newer Dolt is shown as ascending](descending-index-shown-ascending.md) |
 | 2 | fixed | [`@@last_insert_id` is always 0, and `@@warning_count` is unknown](diagnostics-are-missing.md) |
 | 2 | fixed | [A diff took an unrelated table for a renamed one](diff-calls-unrelated-table-renamed.md) |
@@ -966,6 +991,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A fraction matches a member in CASE and NULLIF](fraction-matches-a-member.md) |
 | 2 | fixed | [An archive that had been full lacked data without saying so, and undo reached nothing before it](full-archive-hides-its-gap.md) |
 | 2 | fixed | [History showed another value after a change of type](history-shows-other-enum-member.md) |
+| 2 | fixed | [A huge JSON number counts as 0 in `BETWEEN`](huge-json-number-is-between-as-zero.md) |
 | 2 | fixed | [A lost entry and a leftover cancelled in an index's count](index-compared-by-count.md) |
 | 2 | fixed | [`LAST_INSERT_ID(value)` in a query or a condition tells the driver 0](insert-id-of-query-is-zero.md) |
 | 2 | fixed | [JSON is compared with a DATE parameter as with a text](json-compares-with-date-parameter.md) |
@@ -974,13 +1000,17 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A replica that caught up late stored its backlog at five times the size](late-backlog-outgrows-replica.md) |
 | 2 | fixed | [After a replica's promotion, a lagging archive loses what a late relay brings](late-relay-ends-archives-hold.md) |
 | 2 | fixed | [Below a relay whose link is very late, a new replica never gets a snapshot](late-relay-gives-no-snapshot.md) |
-| 2 | open | [A variable of LOAD DATA is compared with case, so wrong values are stored](loaded-variable-heeds-case.md) |
+| 2 | fixed | [A latin1 client's text matches among bytes, and is taken by a binary `ENUM`](latin1-text-among-bytes.md) |
+| 2 | fixed | [A variable of LOAD DATA is compared with case, so wrong values are stored](loaded-variable-heeds-case.md) |
 | 2 | fixed | [A second run that waits for a named lock stops all writers of its branch](lock-wait-stops-branch.md) |
 | 2 | fixed | [The function `dolt_log` gives its dates in UTC](log-function-ignores-zone.md) |
 | 2 | fixed | [The times of commits and entries ignored the session's zone](log-times-ignore-zone.md) |
 | 2 | fixed | [A replica's snapshot hangs if its relay vanishes with its question to the primaries](lost-question-stalls-snapshot.md) |
 | 2 | fixed | [An `ENUM` or a `SET` is compared with a constant date or time by its number](member-beside-date-goes-by-number.md) |
+| 2 | fixed | [A mirror drops the last copy of a commit that its source's promotion gave up](mirror-follows-promotions-setback.md) |
 | 2 | fixed | [A condition on a float's text misses a row of a `UNION`](moved-condition-respells-float.md) |
+| 2 | fixed | [A narrow link between voters hides a joined replica from `wait`](narrow-link-hides-joined-replica.md) |
+| 2 | fixed | [After a dropped database is undone by a narrow pattern, a promotion generates keys again](narrow-undo-loses-counters-ceiling.md) |
 | 2 | fixed | [A few formulas store another value than a query computes](new-formula-differs-from-query.md) |
 | 2 | fixed | [A new password hides earlier changes of grants from the feed](new-password-hides-rights-change.md) |
 | 2 | fixed | [A new replica answered the feed from its start with no events](new-replica-gives-short-feed.md) |
@@ -991,6 +1021,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | open | [A view from Dolt or an earlier release changes its meaning with its tables](older-view-rebinds.md) |
 | 2 | fixed | [`price = COALESCE(NULL, price)` is false for a `FLOAT`](optional-filter-loses-floats.md) |
 | 2 | fixed | [After an orderly stop and a reboot, the group waits for a joined replica that has left](orderly-stop-waits-for-gone-replica.md) |
+| 2 | fixed | [Other commits take the room that a full follower lends to a forced branch](other-writes-take-trades-loan.md) |
+| 2 | open | [A key that is declared with `DESC` here is stored and shown as ascending](own-descending-index-is-ascending.md) |
 | 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
 | 2 | fixed | [A prepared statement's literals take the collation of each run](prepared-literal-follows-set-names.md) |
 | 2 | fixed | [A preview showed values under the wrong columns](preview-shifts-columns.md) |
@@ -998,39 +1030,55 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
 | 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
 | 2 | fixed | [Promoting a new replica waits, without limit or output, for the whole old log](promotion-waits-for-whole-log.md) |
+| 2 | fixed | [After a quick promotion, an archive is resynced within its hold](quick-promotion-resyncs-archive.md) |
+| 2 | fixed | [`voter add` just after a start makes the group wait for a reboot that never was](quick-voter-add-waits-for-reboot.md) |
 | 2 | fixed | [A counter went back to a key that a racing voter had generated](racing-voters-repeat-generated-key.md) |
 | 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
-| 2 | open | [A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL](rare-texts-lack-digits.md) |
+| 2 | fixed | [A few comparisons with bytes or documents, and texts of mixed branches, differ from MySQL](rare-operands-beside-bytes-differ.md) |
+| 2 | fixed | [A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL](rare-texts-lack-digits.md) |
+| 2 | open | [A few texts of floats and parameters, and a few comparisons, still differ from MySQL](rarest-spellings-differ.md) |
 | 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
 | 2 | fixed | [A promoted replica finds no room for a history that would fit ten times](reclaim-outgrows-promoted-replica.md) |
 | 2 | fixed | [A full replica kept a deleted branch whose name another had taken](replaced-branch-keeps-replica-full.md) |
 | 2 | fixed | [Edits of a retired column went into its namesake](retired-column-merges-into-namesake.md) |
+| 2 | fixed | [A mirror follows its source cluster's restore if a second epoch has begun there meanwhile](second-epoch-hides-restore-from-mirror.md) |
 | 2 | fixed | [The second run of a statement repeats its calls of `GET_LOCK` and `RELEASE_LOCK`](second-run-repeats-named-lock.md) |
 | 2 | fixed | [`SERIALIZABLE` and `FOR UPDATE` do not protect reads of diffs, logs and branches](serializable-misses-diff-reads.md) |
 | 2 | fixed | [Any account on the machine can read a served backup as `root`](served-backup-open-to-all.md) |
 | 2 | fixed | [Two promotions with wrong clocks both go on taking writes](skewed-promotions-both-write.md) |
 | 2 | open | [An abandoned promotion with a fast clock stops the later one](skewed-promotions-stop-newer.md) |
+| 2 | fixed | [A leader that falls silent while a voter copies from it stops the group for 50 s](snapshot-from-silent-leader-stops-group.md) |
+| 2 | fixed | [One stalled disk stops the group, if another voter is taking a snapshot from it](snapshot-from-stalled-leader-stops-group.md) |
 | 2 | fixed | [What was written during a voter's snapshot fills its disk, and it stays stuck](spool-fills-voter-for-good.md) |
 | 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
 | 2 | fixed | [`restore` waits for ever for a bucket that stalls](stalled-bucket-hangs-restore.md) |
+| 2 | fixed | [When the leader's disk and another stall, every node refuses all reads](stalled-leader-gives-up-all-reads.md) |
+| 2 | fixed | [A stalled leader hands over although the third voter is empty or full, and all reads end](stalled-leader-hands-over-beside-empty-voter.md) |
+| 2 | fixed | [A stalled leader keeps the lead from two sound voters, of which one needs a snapshot](stalled-leader-keeps-lead-from-returning-voter.md) |
+| 2 | fixed | [An only primary with one wrong byte in an old entry exits as soon as it starts](start-reads-old-damage.md) |
 | 2 | fixed | [`IN`, `BETWEEN` and `CASE` compare a `TIME` with dates otherwise than MySQL](time-among-dates-differs.md) |
 | 2 | fixed | [A time as an integer had a second 60](time-as-integer-has-second-60.md) |
 | 2 | fixed | [A frame of an INTERVAL over a TIME was empty](time-frame-is-empty.md) |
 | 2 | fixed | [In an older table, a generated `UPPER(name)` under a Turkish collation differs from a query's](turkish-generated-column.md) |
+| 2 | fixed | [After two promotions at its source, a mirror misses a branch that was deleted and created again](two-promotions-hide-recreation-from-mirror.md) |
 | 2 | fixed | [An expression's type depends on the statement around it](types-differ-by-statement.md) |
 | 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
 | 2 | fixed | [`undo --by` misses a squash or a pick into a table that was altered](undo-by-misses-copy-after-alter.md) |
 | 2 | fixed | [`undo --by` overlooks the commits of a branch's first push](undo-by-misses-pushed-branch.md) |
 | 2 | fixed | [`undo --by` loses track of a branch that another renames or rewords](undo-by-misses-renamed-reset.md) |
 | 2 | fixed | [After the promotion of a replica with little room, `undo --by` silently missed a squash](undo-by-misses-squash-after-promotion.md) |
-| 2 | open | [After a promotion, `undo --by` misses a later squash of a ref that has a copy](undo-by-misses-squash-of-a-squash.md) |
+| 2 | fixed | [After a promotion, `undo --by` misses a later squash of a ref that has a copy](undo-by-misses-squash-of-a-squash.md) |
 | 2 | fixed | [`undo --by` does not list a branch into which another has squashed or picked the user's commit](undo-by-misses-squash.md) |
 | 2 | fixed | [`undo --by` restores a branch of a dropped database inside its namesake](undo-by-revives-dropped-database.md) |
 | 2 | fixed | [`undo --by` misses a copy of only the end of a big commit, or of a very busy user](undo-by-samples-big-commits.md) |
 | 2 | fixed | [`undo --by` misses a squash of a bare key, of one of two equal rows, or of a member of a document](undo-by-still-misses-squashes.md) |
+| 2 | fixed | [`undo --by` gives a new table the ceiling of a dropped one, so the empty table takes no row](undo-by-uses-up-new-counter.md) |
+| 2 | fixed | [Undoing the delete of a branch stops inserts into main's new table](undo-of-branch-uses-up-new-counter.md) |
+| 2 | fixed | [Undoing a table's drop and re-creation loses its counter's ceiling, and a promotion generates keys twice](undo-over-remade-table-loses-ceiling.md) |
 | 2 | fixed | [`undo` brings back a counter's old gaps, so values are generated twice](undo-revives-counters-gap.md) |
 | 2 | fixed | [Fixes to queries change the formulas of older tables](upgrade-changes-stored-formulas.md) |
 | 2 | fixed | [During an upgrade, `wait` passes without a joined replica that still answers](upgrade-hides-joined-replica-from-wait.md) |
+| 2 | fixed | [A new view changes its rows with `ADD COLUMN` if an alias has no `AS`](view-alias-without-as-rebinds.md) |
 | 2 | fixed | [A reader's `NO_BACKSLASH_ESCAPES` was said to change the rows of a view with `LIKE`](view-like-follows-reader.md) |
 | 2 | fixed | [A column that is added later changes what a view means](view-rebinds-to-new-column.md) |
 | 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
@@ -1039,9 +1087,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A serializable statement that read all branches ran 64 times while writers waited](watched-branch-list-stalls-writers.md) |
 | 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
 | 3 | fixed | [A voter rests for a minute after its disk has room again](a-voter-rests-though-it-has-room.md) |
+| 3 | open | [A read lock that was abandoned in a fault refuses its process's next dump on another node](abandoned-lock-refuses-next-dump.md) |
 | 3 | fixed | [A peer's acks could set any rate for its datagrams](acks-trusted.md) |
 | 3 | fixed | [A column under an alias names no table, so a driver cannot write it back](aliased-result-has-no-origin.md) |
+| 3 | fixed | [A merge is refused if both sides narrowed a column alike](alike-narrowing-is-refused.md) |
 | 3 | fixed | [After an amend, a resync downloaded the whole database](amend-makes-resync-copy-all.md) |
+| 3 | fixed | [A write that is set aside loses its author](aside-drops-author.md) |
 | 3 | fixed | [A search fails over a virtual column that it does not read](audit-computes-other-columns.md) |
 | 3 | fixed | [An autocommit `INSERT` generates a key that another branch had been given before](autocommit-generates-taken-key.md) |
 | 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
@@ -1065,11 +1116,16 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Some statements miss a column whose name has an İ](dotted-capital-column-not-found.md) |
 | 3 | fixed | [A shipment hangs half way after a change of parent](download-ends-another-upstreams-detour.md) |
 | 3 | fixed | [A dump loses the comment of a table with a virtual column](dump-drops-table-comment.md) |
+| 3 | fixed | [An election soon after a replica's orderly stop fails a sound dump](election-after-stop-fails-sound-dump.md) |
 | 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
+| 3 | open | [While one voter's disk stalls or fails, a big commit at another can take 20 s](failing-disk-delays-big-commit.md) |
 | 3 | fixed | [A push fails if a table has a check, and a virtual column whose formula fails](failing-formula-refuses-push.md) |
-| 3 | open | [After an upgrade, the dumps of tables with some float formulas do not load](float-formula-no-longer-loads.md) |
+| 3 | open | [Replicas whose first upstream is in another region take a copy each across that link](far-home-multiplies-the-copies.md) |
+| 3 | open | [After each start, the first search of an index under a Unicode collation reads all of it](first-search-reads-whole-index.md) |
+| 3 | fixed | [After an upgrade, the dumps of tables with some float formulas do not load](float-formula-no-longer-loads.md) |
 | 3 | fixed | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
 | 3 | fixed | [One replica's slow clock takes a lone primary's past away from `AS OF` and `undo`](followers-clock-blocks-undo.md) |
+| 3 | no fault | [Forgetting a follower with a fast clock leaves a right primary's past refused](forget-leaves-past-in-doubt.md) |
 | 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
 | 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
 | 3 | fixed | [Sound nodes behind a full link go stale, and refuse reads](full-link-refuses-reads.md) |
@@ -1078,21 +1134,29 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
 | 3 | fixed, and never released | [Each change of leader gives up another day of history while a disk is tight](handover-shortens-history.md) |
 | 3 | fixed | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
+| 3 | fixed | [A voter that copies its old log from one whose disk stalls never becomes ready](history-from-stalled-voter-never-ends.md) |
 | 3 | fixed | [Idle connections keep their last statements](idle-pool-keeps-statements.md) |
 | 3 | fixed | [`INSERT ... SET k = 20, v = k + 1` is refused](insert-cannot-read-its-row.md) |
 | 3 | fixed | [Dropping a column of a table without a primary key refused every merge](keyless-drop-column-refuses-merge.md) |
+| 3 | fixed | [Unnamed foreign keys from one column to different tables clash in a merge](keys-to-other-parents-clash.md) |
+| 3 | open | [An index that a newer Dolt has ordered otherwise cannot be searched if it is too large to sort in memory](large-reordered-index-is-refused.md) |
 | 3 | fixed | [A latin1 client cannot write an accent into a table that has a binary column](latin1-text-refused-beside-bytes.md) |
 | 3 | fixed | [`undo --by` of a new change is refused while a promoted replica asks for old commits](lost-history-blocks-undo-by.md) |
+| 3 | fixed | [The search of a damaged archive tries each byte of a lost pack](lost-pack-slows-archives-opening.md) |
 | 3 | fixed | [A pack that had lost its end failed verify for ever, although its chunks were repaired](mended-pack-spoils-backups.md) |
 | 3 | fixed | [A replica that kept only main needed more disk than one that kept everything](merge-inflates-keep-replica.md) |
 | 3 | fixed | [A merge is refused if each side has added another foreign key without a name](merge-refuses-unnamed-keys.md) |
+| 3 | fixed | [A mirror follows its source's setback if the node that it asks still has the undone commit](mirror-of-a-relay-follows-setback.md) |
 | 3 | fixed | [A file that mixes LF and CRLF is refused, where the CR cannot be data](mixed-line-ends-fail-load.md) |
+| 3 | fixed | [Of five voters, a big commit is refused if the first to have it also has a narrow link to the leader](narrow-donor-refuses-big-commit.md) |
+| 3 | fixed | [One narrow link, between the writer's voter and the leader, refuses a big commit that a majority has](narrow-link-to-leader-refuses-big-commit.md) |
 | 3 | fixed | [A voter whose link is a little faster than the writes never catches up](narrow-voter-never-catches-up.md) |
 | 3 | fixed | [A near replica gets its bundles detached for ever](near-replica-gets-its-bundles-detached.md) |
 | 3 | fixed | [A mirror pauses when its source deletes a merged branch and collects during a cut](needless-mirror-pauses.md) |
 | 3 | fixed | [After an election, no replica can join with a token that names only a relay which is down](new-leader-forgets-silent-relay.md) |
 | 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
 | 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
+| 3 | open | [After 49fb151c has reverted a swap of names and a `DROP TABLE`, an older branch clashes](old-revert-of-swap-and-drop-clashes.md) |
 | 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
 | 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
 | 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
@@ -1102,7 +1166,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
 | 3 | fixed | [A backup of a moment before the upgrade from 9cc68fa forgets that a database is a mirror](past-seed-drops-old-mirror.md) |
 | 3 | fixed | [A sound voter refuses a read that waited through its start, or a pause](pause-uses-up-a-reads-patience.md) |
-| 3 | open | [With the primary down, a table lock at a replica fails if another connection of its program reads](pooled-table-lock-fails-in-outage.md) |
+| 3 | fixed | [With the primary down, a table lock at a replica fails if another connection of its program reads](pooled-table-lock-fails-in-outage.md) |
+| 3 | open | [A promoted new follower refuses the times just before its first entry](promoted-log-start-is-undated.md) |
 | 3 | fixed | [A promoted replica answers 410 for the log that it is copying](promoted-replica-says-pruned.md) |
 | 3 | fixed | [After a replica's promotion, followers tell a consumer to wait for a log that nobody has](promotion-leaves-feed-at-503.md) |
 | 3 | fixed | [A forced push after `dolt filter-branch` is refused as a rebase that lost edits](purge-taken-for-rebase.md) |
@@ -1114,6 +1179,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Two relays in a cycle can choose each other again and again](relays-swap-for-ever.md) |
 | 3 | fixed | [A reloaded child table of Dolt's refused a branch that had changed its schema](reloaded-child-table-refuses-merges.md) |
 | 3 | fixed | [A reloaded table refused every merge if Dolt had created it](reloaded-dolt-table-refuses-merges.md) |
+| 3 | fixed | [The runbook's steps for removing a user miss a primary that is cut off](removal-misses-cut-off-primary.md) |
+| 3 | fixed | [A voter that is removed from a group of two ends the other's valid tokens](removed-voter-ends-valid-token.md) |
 | 3 | fixed | [A column that was picked, reverted and picked again refused picked edits](repicked-column-refuses-edits.md) |
 | 3 | fixed, and never released | [A replica that was given a new upstream cannot borrow another](repointed-replica-cannot-borrow.md) |
 | 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
@@ -1125,12 +1192,16 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed, and never released | [`seed` fails on a node with many files, and calls the copy damaged](seed-runs-out-of-descriptors.md) |
 | 3 | fixed | [A served backup does not read its users file again](served-backup-keeps-removed-account.md) |
 | 3 | fixed | [A served backup refuses `AS OF` its own moment](served-backup-refuses-its-moment.md) |
+| 3 | fixed | [A promotion's setback in one database pauses the mirrors of the others](setback-elsewhere-pauses-mirror.md) |
 | 3 | fixed | [A session that is shut out keeps its read lock](shut-out-session-keeps-read-lock.md) |
 | 3 | fixed | [Snapshots and dumps fail when the leader falls silent](silent-leader-fails-sound-dump.md) |
 | 3 | fixed | [The delays of slow couriers in a row add up](slow-couriers-add-up.md) |
 | 3 | fixed | [Sound voters refuse reads while a leader on narrow links sends a huge entry](slow-leader-refuses-reads.md) |
 | 3 | fixed | [A replica that starts waits for a paused relay, although its other relay runs](slow-restart-unexplained.md) |
+| 3 | fixed | [An election that takes two terms fails the dumps that hold a lock](split-vote-fails-sound-dump.md) |
+| 3 | fixed | [After a squash of a keyless table's migration, equal tables clash](squashed-keyless-migration-clashes-with-itself.md) |
 | 3 | open | [Voters refuse reads while a majority's disks stall under a write](stalled-disks-refuse-reads.md) |
+| 3 | fixed | [A leader whose disk stalls during a `voter remove` keeps the lead](stalled-leader-hands-over-to-removed-voter.md) |
 | 3 | fixed | [A replica that was stopped during an import took no copy at its resync](stopped-import-spoils-resync.md) |
 | 3 | fixed | [A voter on a narrow link to the leader refuses everything if the other voter has restarted](straggler-without-shipment.md) |
 | 3 | fixed | [A third slow courier makes sound replicas stale](third-slow-courier.md) |
@@ -1143,7 +1214,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
 | 3 | fixed | [Inserts under a unique prefix take ten times as long](unique-prefix-inserts-slow.md) |
 | 3 | fixed | [A users file that is unreadable for a moment can end its admins' tokens](unreadable-file-ends-tokens.md) |
-| 3 | open | [After an upgrade, a backlog of unsigned entries crosses a link more than once](unsigned-backlog-is-sent-again-and-again.md) |
+| 3 | fixed | [After an upgrade, a backlog of unsigned entries crosses a link more than once](unsigned-backlog-is-sent-again-and-again.md) |
+| 3 | open | [A backlog of unsigned entries is sent again and again while the primaries are down](unsigned-backlog-is-sent-again-in-outage.md) |
 | 3 | fixed | [An upgraded replica below a late relay never takes an unsigned entry](unsigned-entry-stalls-late-replica.md) |
+| 3 | fixed | [If the leader dies just after `voter add` of a third voter, the other two elect nobody](voter-add-returns-before-others-count-it.md) |
+| 3 | open | [In a storm at full size, a sound voter falls behind and refuses requests](voter-lags-in-storm-at-size.md) |
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
 | 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |

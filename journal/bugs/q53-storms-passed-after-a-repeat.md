@@ -20,4 +20,4 @@ and was not repeated.
 
 **Cost.** None.
 
-**What remains,** in [the promises](../../docs/promises.md#the-result). The storm on real machines has not been repeated on this release.
+**What remains,** in [the promises](../results-of-earlier-releases.md). The storm on real machines has not been repeated on this release.

@@ -32,5 +32,5 @@ the test must take the processor from its nodes, and the right behaviour is then
 
 **Cost.** None.
 
-**What remains,** in [the promises](../../docs/promises.md#the-result). On a machine that starves its nodes, a fault test can fail for a write that runs out of time, and a test of
+**What remains,** in [the promises](../results-of-earlier-releases.md). On a machine that starves its nodes, a fault test can fail for a write that runs out of time, and a test of
 siblings for the copies that the upstream sends.

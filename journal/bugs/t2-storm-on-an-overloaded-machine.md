@@ -12,7 +12,7 @@
 
 **Fix.** None was needed. The storm with 240 replicas was run on this program, at 49d003f, for five minutes and with less
 load from clients. The machine's load was still about 450, probably since each node collects twice a second. It judged 273,713
-reads and 44,405 writes for availability, and [found no violation](../../docs/promises.md#the-result). One with 12 replicas and five voters
+reads and 44,405 writes for availability, and [found no violation](../results-of-earlier-releases.md). One with 12 replicas and five voters
 [had none](q53-storms-passed-after-a-repeat.md) on six cores. The run of thirty minutes has not been repeated.
 
 **Test.** `TestStorm` runs at a small size in CI. No test can fail every time for this: the violations were of another program, and
