@@ -10,9 +10,13 @@ twice. So did [the storm of disk faults.](bugs/failing-disk-delays-big-commit.md
 connection, but had landed, with all of that branch's edits. The checker did not note the parents of a merge whose outcome was unknown. A model-run reading, apart from the author, confirmed that from the record.
 It found the first correction too lax, and gave the one that was used: such a merge now goes through all checks of a confirmed one. The same record then had no violation.
 
+**The storm of 30 minutes** had 392,736 requests, and the unchanged checker reported two. One is a false alarm, by the author's reading of the record alone. A commit lost its connection, and landed. Another client
+then forced that branch to where it already was, and rightly got that position as the one that it had read. The checker took it for the entry's author, although the entry is dated two seconds before that request.
+The other is real: a new voter took about 70 s for its first copy, where 60 are allowed, and then voted. The storm at size was loading the same disk at that time. It was not traced.
+
 **The upgrade from 49fb151c under load** has 66 checks. Its script needed two changes, which the same reading accepted. Its restore says `--all-named`, as the changelog asks. And a writer that
 sleeps through a whole restart may find its old connection closed. Beside the storms, one of three runs passed. The other two failed only on writes that took over 3 s, in one of them before the upgrade too.
-Three more, with their data in memory, passed: with the primaries stopped, killed, and stopped in turn. In one, a backup of the old release was missing, so three checks did not run.
+Three more, with their data in memory, passed: with the primaries stopped, killed, and stopped in turn. In one, the old release refused to back up a relay that was still filling in, so three checks did not run.
 
 **The scripts of known bugs.** All 336 of earlier fixes pass. Of the 127 of this release's start, 126 pass, and all of their controls. The other is [replaced.](bugs/promotion-before-first-token.md)
 
