@@ -1186,6 +1186,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
 | 3 | fixed | [Clients that try again lock the admin out of a full node](retrying-clients-lock-admin-out.md) |
 | 3 | fixed | [A column that `dolt_revert -m` brings back counts as a new one](revert-with-message-makes-new-column.md) |
+| 3 | fixed | [Three scripted merges that should clash succeed now and then](same-migration-makes-one-commit.md) |
 | 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
 | 3 | fixed | [A users file with the same size and time is not taken up](same-stamp-users-file-ignored.md) |
 | 3 | fixed | [The first run of a statement uses up the keys and bytes that its second needs](second-run-uses-up-keys-and-bytes.md) |

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,10 @@ func runScript(t *testing.T, steps string) {
 			line = strings.ReplaceAll(line, name, value)
 		}
 		name, step, _ := strings.Cut(line, "> ")
+		// The same statement on two branches within a millisecond makes the same commit, and then the sides have not parted.
+		if strings.HasPrefix(step, "USE ") || strings.Contains(step, "dolt_checkout") {
+			time.Sleep(time.Millisecond)
+		}
 		if name == "mirror" {
 			head, err := chunk.ParseAddr(sessions["a"].ask("SELECT hashof('main')"))
 			require.NoError(t, err)
