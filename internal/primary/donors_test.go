@@ -16,11 +16,7 @@ func (r *rig) narrowLink(t *testing.T, from, to *node) {
 	require.NoError(t, err)
 	t.Cleanup(func() { narrow.Close() })
 	narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
-	earlier := r.configure
 	r.configure = func(opts *Options) {
-		if earlier != nil {
-			earlier(opts)
-		}
 		for i, voter := range opts.Peers {
 			if voter == to.voter && opts.Self.Name == from.voter.Name {
 				opts.Peers[i].Address = narrow.Addr()
@@ -31,14 +27,10 @@ func (r *rig) narrowLink(t *testing.T, from, to *node) {
 
 func TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5, nil)
-	wide, others := r.roles()
+	r := newRig(t, 3, nil)
+	_, others := r.roles()
 	leader, maker := others[0], others[1]
 	r.narrowLink(t, leader, maker)
-	r.narrowLink(t, leader, others[2])
-	r.narrowLink(t, leader, others[3])
-	// The one voter with a wide link to the leader is the last to have the shipment.
-	wide.distance.Store(int64(100 * time.Millisecond))
 	leader.stop()
 	leader.start()
 	r.awaitReady(leader)

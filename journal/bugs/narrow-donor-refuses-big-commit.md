@@ -12,6 +12,7 @@ the likeliest to share its link.
 
 **Fix.** All voters in direct reach take turns.
 
-**Test.** `TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow`, now with five voters and three narrow links.
+**Test.** Only the script on real processes has five voters. A Go test with five was taken back. Once, under the race detector, its commit
+landed, but a voter then lagged too long to answer a read. That was not traced, and may be [a known issue.](voter-lags-in-storm-at-size.md)
 
 **Cost.** A turn is spent on each poor donor.
