@@ -138,3 +138,27 @@ func TestAVoterCatchesUpThoughItsBacklogIsInterrupted(t *testing.T) {
 		}
 	}
 }
+
+// What was sent into a link as it failed is no backlog that is still arriving, however much the link took before.
+func TestABusyVoterGoesOnSoonAfterItsLinkToTheLeaderFails(t *testing.T) {
+	type ways struct{ in, out bool }
+	for _, c := range []ways{{in: true}, {out: true}, {in: true, out: true}} {
+		for seed := range uint64(6) {
+			w := electedWorld(seed, scenario{filler: 10 << 10, keepsLog: true})
+			w.latency = time.Nanosecond // so that messages keep their order
+			leader := w.leader()
+			far := w.others(leader)[0]
+			leader.every(20*time.Millisecond, func() { leader.swap(false) })
+			w.run(time.Second + w.around(time.Second))
+			if c.in {
+				w.sever(leader, far, time.Hour)
+			}
+			if c.out {
+				w.sever(far, leader, time.Hour)
+			}
+			read := far.read()
+			require.True(t, w.runUntil(1500*time.Millisecond, func() bool { return read.done }),
+				"%+v, seed %d: %s", c, seed, w.describe())
+		}
+	}
+}

@@ -66,9 +66,10 @@ func (w *window) noteAcknowledged(index uint64, now ticks) {
 }
 
 // takenLately is the bytes that a follower has acknowledged in the last round trip and queueTicks. The leader's own measure of
-// the round trip leaves out the queue of appends.
+// the round trip leaves out the queue of appends. An overdue echo must not count: the span would grow with a silence, and a dead
+// link look busy.
 func (c *Core) takenLately(to string) (bytes int64) {
-	span := min(queueTicks+c.chart[c.name][to], windowTicks)
+	span := min(queueTicks+c.survey.peer(to).roundTrip, windowTicks)
 	for _, taken := range &c.reign.windowOf(idOf(to)).taken {
 		if c.now-taken.at < span {
 			bytes += taken.bytes
