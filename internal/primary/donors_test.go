@@ -1,6 +1,8 @@
 package primary
 
 import (
+	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -10,16 +12,50 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
-// narrowLink holds for what a node dials after its next start.
 func (r *rig) narrowLink(t *testing.T, from, to *node) {
 	narrow, err := faultnet.Listen(to.voter.Address)
 	require.NoError(t, err)
 	t.Cleanup(func() { narrow.Close() })
 	narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
+	r.redirect(from, to, narrow.Addr())
+}
+
+// narrowConnections caps each connection by itself. Raft's messages then wait behind no chunks, so no leader is replaced as slow.
+func (r *rig) narrowConnections(t *testing.T, from, to *node) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	carry := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", to.voter.Address)
+		if err != nil {
+			return
+		}
+		go func() { _, _ = io.Copy(far, near); far.Close() }()
+		for buffer, n := make([]byte, 1<<10), 0; err == nil; time.Sleep(time.Duration(n) * time.Second / (20 << 10)) {
+			if n, err = far.Read(buffer); err == nil {
+				_, err = near.Write(buffer[:n])
+			}
+		}
+	}
+	go func() {
+		for near, err := socket.Accept(); err == nil; near, err = socket.Accept() {
+			go carry(near)
+		}
+	}()
+	r.redirect(from, to, socket.Addr().String())
+}
+
+// redirect holds for what a node dials after its next start.
+func (r *rig) redirect(from, to *node, address string) {
+	earlier := r.configure
 	r.configure = func(opts *Options) {
+		if earlier != nil {
+			earlier(opts)
+		}
 		for i, voter := range opts.Peers {
 			if voter == to.voter && opts.Self.Name == from.voter.Name {
-				opts.Peers[i].Address = narrow.Addr()
+				opts.Peers[i].Address = address
 			}
 		}
 	}
@@ -36,6 +72,23 @@ func TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow(t *testin
 	r.awaitReady(leader)
 	r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
 	r.agree(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 4096}))
+}
+
+func TestTheLeaderTakesAShipmentFromAnyOfFiveVoters(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5, nil)
+	wide, others := r.roles()
+	leader, maker := others[0], others[1]
+	for _, n := range others[1:] {
+		r.narrowConnections(t, leader, n)
+	}
+	// The one voter with a wide link to the leader is the last to have the shipment.
+	wide.distance.Store(int64(500 * time.Millisecond))
+	leader.stop()
+	leader.start()
+	r.awaitReady(leader)
+	r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
+	maker.shows(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 4096}))
 }
 
 // The narrow link would need over a minute for the commits, while the voter's other link is idle.
