@@ -12,7 +12,12 @@ the likeliest to share its link.
 
 **Fix.** All voters in direct reach take turns.
 
-**Test.** Only the script on real processes has five voters. A Go test with five was taken back. Once, under the race detector, its commit
-landed, but a voter then lagged too long to answer a read. That was not traced, and may be [a known issue.](voter-lags-in-storm-at-size.md)
+**Test.** `TestTheLeaderTakesAShipmentFromAnyOfFiveVoters`. It failed 6 of 6 runs without the fix, and passed 20 of 20 with it under the race
+detector.
 
 **Cost.** A turn is spent on each poor donor.
+
+**Tried and failed.** A first test capped whole links, so that Raft's messages queued behind the chunks and the leader was sometimes
+replaced as slow. It then passed without the fix, in one of two runs. With the fix it failed once, at a read on the deposed leader, which is
+outside the majority that has the commit. With such a handover forced, all voters had the commit 18 to 20 s later, under the race detector on
+busy cores. The test now caps each connection by itself.
