@@ -32,10 +32,12 @@ func (r *rig) narrowConnections(t *testing.T, from, to *node) {
 			return
 		}
 		go func() { _, _ = io.Copy(far, near); far.Close() }()
-		for buffer, n := make([]byte, 1<<10), 0; err == nil; time.Sleep(time.Duration(n) * time.Second / (20 << 10)) {
+		for buffer := make([]byte, 1<<10); err == nil; {
+			var n int
 			if n, err = far.Read(buffer); err == nil {
 				_, err = near.Write(buffer[:n])
 			}
+			time.Sleep(time.Duration(n) * time.Second / (20 << 10))
 		}
 	}
 	go func() {
