@@ -770,3 +770,9 @@ A third such reading. No seed or limit was loosened, and all were as strict but 
 | `forgery_test.go` | The leaf is stopped while the entries are made | Justified. The old form failed 4 of 210 runs at 1ec6be20, and the new one none |
 | `foldeddoubts_test.go` | It asserted an open bug's outcome | An expected failure, but for the revert of a revert |
 | `races_test.go` and `migratedalike.txt` | Each lost a case | They have them again |
+
+## Since 55d2a0c8
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestARollingRestartBehindTheExampleBalancerLosesNoConnection` | Checks every 1 s and a notice of 10 s, [not 200 ms and 2 s](bugs/balancer-test-drops-busy-node.md) | The ratio and the assertions are the same |

@@ -124,12 +124,13 @@ func TestARollingRestartBehindTheExampleBalancerLosesNoConnection(t *testing.T) 
 	t.Parallel()
 	needPrograms(t, "haproxy")
 	topology := config.Standard(3, 0, 2)
-	topology.Settings = config.Overrides{"stop_notice": "2s"}
+	// Ten checks long. Their interval is also their timeout, so a shorter one would drop nodes that are merely busy.
+	topology.Settings = config.Overrides{"stop_notice": "10s"}
 	c := localtest.Up(t, topology)
 	addPlaces(t, c.Node("primary-1"), 1, 1)
 	awaitPlaces(t, "1", c.Nodes()...)
 	// Without retries, only the notice keeps connections from a closed port.
-	b := startBalancer(t, c, "inter 1s", "inter 200ms", "retries 3", "retries 0", "option redispatch 1", "")
+	b := startBalancer(t, c, "retries 3", "retries 0", "option redispatch 1", "")
 	b.awaitUp(t)
 	writes, reads := newTraffic(t), newTraffic(t)
 	writes.add("root@tcp("+b.writes+")/", addPlace)
