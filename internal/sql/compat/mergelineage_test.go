@@ -76,6 +76,15 @@ func TestANewRowLosesNoValueToATableThatWasMadeAnewWithAnotherColumn(t *testing.
 	}.check(t, compattest.Ours(t), pairs...)
 }
 
+func TestAColumnThatOnceHadADroppedOnesNameKeepsANewRowsValue(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, away := range []string{"ALTER TABLE t RENAME COLUMN b TO c", "ALTER TABLE t RENAME COLUMN b TO a", "CALL dolt_revert('HEAD')"} {
+		one := steps("ALTER TABLE t DROP b", "ALTER TABLE t RENAME COLUMN a TO b", away)
+		forked{one: one, other: steps("INSERT INTO t VALUES (3, 50, 60)"), rows: "1,10; 2,30; 3,50"}.checkByEachRoute(t, server, pairs...)
+		forked{one: one, other: steps("INSERT INTO t VALUES (3, NULL, 60)"), clash: "may have put another in its place"}.check(t, server, pairs...)
+	}
+}
+
 func TestATableThatBothSidesRenamedMergesAgainstWhatItWas(t *testing.T) {
 	server := compattest.Ours(t)
 	const draft = "CREATE TABLE draft (id INT PRIMARY KEY, lanes INT)"

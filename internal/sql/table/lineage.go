@@ -187,7 +187,7 @@ type kinship struct {
 	// emptied lists those that one commit may have replaced, or else has only set to their defaults.
 	emptied []int
 	// doubtful lists the base's columns that the side lacks, but may have under another name.
-	doubtful []int
+	doubtful []doubtfulColumn
 	// passed, displaced, unsure and firstRows are as in tableLife.
 	passed, displaced, unsure bool
 	firstRows                 *contents
@@ -196,6 +196,9 @@ type kinship struct {
 	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
 	laterName string
 }
+
+// doubtfulColumn has positions in the base. heir is that of the column which took its name after its drop, or -1.
+type doubtfulColumn struct{ at, heir int }
 
 func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kinship, _ error) {
 	l.mu.Lock()
@@ -288,10 +291,15 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	k.replaced = pairBy(namesakes)
 	for j := range was.columns {
 		b := &was.columns[j]
-		if !slices.Contains(k.sources, j) && (slices.ContainsFunc(is.columns, func(s columnLife) bool {
-			return overlap(b, &s) || bothNew(b, &s) && bornAlike(b, &s)
-		}) || slices.ContainsFunc(is.buried, func(s buriedColumn) bool { return s.mayBeRenamed && overlap(b, &s.columnLife) })) {
-			k.doubtful = append(k.doubtful, j)
+		switch {
+		case slices.Contains(k.sources, j):
+		case slices.ContainsFunc(is.buried, func(s buriedColumn) bool { return s.mayBeRenamed && overlap(b, &s.columnLife) }),
+			slices.ContainsFunc(is.columns, func(s columnLife) bool { return s.born && overlap(b, &s) || bothNew(b, &s) && bornAlike(b, &s) }):
+			k.doubtful = append(k.doubtful, doubtfulColumn{j, -1})
+		default:
+			if heir := slices.IndexFunc(is.columns, func(s columnLife) bool { return overlap(b, &s) }); heir >= 0 {
+				k.doubtful = append(k.doubtful, doubtfulColumn{j, k.sources[heir]})
+			}
 		}
 	}
 }

@@ -42,9 +42,11 @@ func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coder, base, thei
 func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
 	l := r.theirs.layout
 	hasValue := func(at int) bool { return at >= 0 && !l.Columns[at].Generated && theirs.At(l.Columns[at].Place) != nil }
-	for _, at := range r.byUs.doubtful {
-		name := l.Columns[at].Name
-		if heir := r.ours.layout.ColumnByName(name); hasValue(at) && (heir < 0 || !hasValue(sameColumn(r.ours.layout, heir, l))) {
+	for _, column := range r.byUs.doubtful {
+		name := l.Columns[column.at].Name
+		namesake := r.ours.layout.ColumnByName(name)
+		isSucceeded := hasValue(column.heir) || namesake >= 0 && hasValue(sameColumn(r.ours.layout, namesake, l))
+		if hasValue(column.at) && !isSucceeded {
 			return rowClash("one side set " + name + ", and the other dropped that column and may have put another in its place")
 		}
 	}
