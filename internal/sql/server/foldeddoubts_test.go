@@ -54,7 +54,7 @@ func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
 func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
 	const named = "migration\n\nDropped and added again: column \"v\" of table \"t\""
 	for undone, answer := range map[string]string{
-		"migration": emptiedColumn, named: "merge successful", `Revert "a first value"`: "merge successful",
+		"migration": emptiedColumn, named: "merge successful",
 	} {
 		node := newNode(t)
 		c := serve(t, Options{Node: node}).withTable()
@@ -63,6 +63,32 @@ func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
 		c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE `db/work`.t SET w = 5 WHERE id = 2")
 		commitUnmarked(t, node, "Revert "+strconv.Quote(undone))
 		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer, undone)
+	}
+}
+
+func TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes(t *testing.T) {
+	for name, tc := range map[string]struct {
+		before, change, answer string
+		isDolts                bool
+	}{
+		"Dolt's hidden drop":         {fillW, "UPDATE t SET w = NULL", emptiedColumn, true},
+		"Dolt's first value":         {"DO 1", fillW, "merge successful", true},
+		"an earlier release's write": {fillW, "UPDATE t SET w = NULL", "merge successful", false},
+	} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must(addW, tc.before, "CALL dolt_branch('before')", "CALL dolt_branch('work')", "USE `db/work`", tc.change, "USE db",
+			"CALL dolt_branch('after', 'work')")
+		if tc.isDolts {
+			commitUnmarked(t, node, "change")
+		} else {
+			c.must(tc.change)
+		}
+		c.must("CALL dolt_branch('-f', 'work', 'before')")
+		commitUnmarked(t, node, `Revert "change"`)
+		c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "CALL dolt_branch('-f', 'work', 'after')")
+		commitUnmarked(t, node, `Revert "Revert "change""`)
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), tc.answer, name)
 	}
 }
 
@@ -159,15 +185,47 @@ func TestAnAmendedRevertIsStillARevert(t *testing.T) {
 	}
 }
 
-func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testing.T) {
+// revertedUnmarked runs statements on main, and then takes it back to the branch work. The branch edit has set w.
+func revertedUnmarked(t *testing.T, statements ...string) testClient {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
-	c.must(addW, fillW, "CALL dolt_branch('work')", dropW, addW, "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", dropW)
-	commitUnmarked(t, node, `Revert "all three"`)
-	answer := c.ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
-		assert.Contains(t, answer, "merge refused")
-	})
+	c.must(append(statements, "UPDATE `db/edit`.t SET w = 1 WHERE id = 1")...)
+	commitUnmarked(t, node, `Revert "some"`)
+	return c
+}
+
+const restored, forked = "CALL dolt_branch('work')", "CALL dolt_branch('edit')"
+
+func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"the first has values": {addW, fillW, restored, dropW, addW, forked, dropW},
+		"the second has":       {addW, restored, dropW, addW, fillW, forked, dropW},
+		"both have":            {addW, fillW, restored, dropW, addW, "UPDATE t SET w = 6", forked, dropW},
+		"neither has":          {addW, restored, dropW, addW, forked, dropW},
+	} {
+		c := revertedUnmarked(t, statements...)
+		c.must("CALL dolt_branch('squashed', 'edit~')", "UPDATE t SET v = 21 WHERE id = 2", "CALL `db/squashed`.dolt_merge('main', '--squash')")
+		for _, call := range []string{
+			"dolt_merge('edit')", "dolt_cherry_pick('edit')", "`db/edit`.dolt_merge('main~')", "`db/squashed`.dolt_merge('edit')",
+		} {
+			assert.Contains(t, c.ask("CALL "+call), "brought back an earlier one", "%s: %s", name, call)
+		}
+		c.must("CALL dolt_branch('other', 'edit~')", "UPDATE `db/other`.t SET v = 11 WHERE id = 1", "CALL dolt_merge('other')")
+		c.must("CALL dolt_merge('edit', '--theirs')")
+		c.expect("SELECT w FROM t WHERE id = 1", "1")
+	}
+}
+
+func TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"an empty one":            {addW, forked, restored, dropW},
+		"with earlier values":     {addW, forked, restored, fillW, dropW},
+		"that came back before":   {addW, dropW, "CALL dolt_revert('HEAD')", forked, restored, dropW},
+		"by the second's values":  {addW, dropW, addW, fillW, forked, restored, dropW},
+		"and with a later insert": {addW, dropW, addW, fillW, forked, restored, dropW, "INSERT INTO `db/work`.t (id) VALUES (3)"},
+	} {
+		assert.Contains(t, revertedUnmarked(t, statements...).ask("CALL dolt_merge('edit')"), "merge successful", name)
+	}
 }
 
 func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEdit(t *testing.T) {

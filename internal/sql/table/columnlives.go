@@ -36,6 +36,8 @@ type columnLife struct {
 	again int
 	// folded says that only a commit's message tells of its birth.
 	folded bool
+	// mayBeAnother says that the revert which seems to have brought it back may have restored another with its tag.
+	mayBeAnother bool
 	// cause is the leg of its birth, without origins.
 	cause Leg
 }
@@ -210,7 +212,7 @@ func (l *columnLives) revived(column *layout.Column, later *contents, isAdded bo
 	}
 	candidates := l.buriedWith(column.Tag)
 	for _, o := range slices.Backward(leg.Origins) {
-		if o.Kind == BroughtBack && strings.EqualFold(o.Column, column.Name) {
+		if o.bringsBack(column) {
 			if passed, err := strconv.Atoi(o.Text); err == nil && 0 <= passed && passed < len(candidates) {
 				return candidates[passed]
 			}

@@ -31,6 +31,8 @@ type Leg struct {
 	// TellsAll says that its writer has given an origin wherever the tags mislead.
 	TellsAll bool
 	Origins  []Origin
+	// Past is only for a revert that may not tell all. It leads up to that, from long before the way begins.
+	Past func(*sql.Context) (Way, error)
 }
 
 // descent is what has become of the tables along a Way. It has only those that a leg changed, or that were asked for.
@@ -283,6 +285,9 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 	}
 	for _, l := range a.own {
 		if l.unsure = l.unsure || unsure; !recreated {
+			if err := d.doubtRevivals(ctx, l, a.table, leg); err != nil {
+				return err
+			}
 			sources := pairColumns(old.layout, a.table.layout, false, leg.Origins)
 			l.become(a.table, l.withFirstTags(sources, a.table, leg), d.time, leg)
 			continue

@@ -22,8 +22,8 @@ type ForeignSteps func(context.Context) iter.Seq2[ForeignStep, error]
 // ForeignStep is a commit whose writer would not have told of a drop, or one that stands for such commits.
 type ForeignStep struct {
 	Step
-	// IsUntold says that the tables must be searched for the signs. A revert has them the other way round.
-	IsUntold bool
+	// IsUntold says that the tables must be searched for the signs. A revert that Undoes has them the other way round.
+	IsUntold, Undoes bool
 	// Doubts are its origins of the kind MayBeAddedAgain.
 	Doubts []Origin
 }
@@ -72,7 +72,7 @@ func (s ForeignStep) suspect(ctx *sql.Context, store Store, names []string, tabl
 	if err != nil || !s.IsUntold {
 		return told, err
 	}
-	if s.IsRevert {
+	if s.Undoes {
 		s.From, s.To = s.To, s.From
 	}
 	found, err = suspectAny(ctx, store, s.Step, names, table)
@@ -106,7 +106,7 @@ func (s ForeignStep) told(ctx *sql.Context, store Store, names []string) (told s
 
 // doubts gives what a commit that stands for theirs must tell, since its own tables may no longer show the signs.
 func (t *broughtTable) doubts(ctx *sql.Context, store Store, steps ForeignSteps) (doubts []Origin, _ error) {
-	k := kinship{sources: t.byThem.sources, names: t.byThem.names}
+	k := kinship{sources: t.byThem.sources, names: t.byThem.names, emptied: slices.Clone(t.byThem.emptied)}
 	if err := suspectDrops(ctx, store, steps, t.theirs, &k); err != nil {
 		return nil, err
 	}

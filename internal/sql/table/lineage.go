@@ -184,7 +184,7 @@ type kinship struct {
 	columns []columnLife
 	// replaced lists the side's columns that have no more than the name of their source.
 	replaced []int
-	// emptied lists those that one commit may have replaced, or else has only set to their defaults.
+	// emptied lists those that one commit may have replaced, or else has only set to their defaults or brought back.
 	emptied []int
 	// doubtful lists the base's columns that the side lacks, but may have under another name.
 	doubtful []doubtfulColumn
@@ -288,6 +288,11 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	pairBy(func(b, s *columnLife) bool {
 		return namesakes(b, s) && (bothNew(b, s) || bornAlike(b, s) && b.isNew() != s.isNew())
 	})
+	for i, source := range k.sources {
+		if source >= 0 && (is.columns[i].mayBeAnother || was.columns[source].mayBeAnother) {
+			k.emptied = append(k.emptied, i)
+		}
+	}
 	k.replaced = pairBy(namesakes)
 	for j := range was.columns {
 		b := &was.columns[j]
@@ -307,6 +312,11 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 // followsTags reports whether the tags of the two tables say all that the kinship says of their columns.
 func (k *kinship) followsTags(base, side *contents) bool {
 	return k.sources == nil || k.replaced == nil && slices.Equal(k.sources, pairColumns(base.layout, side.layout, false, nil))
+}
+
+// isAsBefore reports whether a side has left a table alone.
+func (k *kinship) isAsBefore(base, side *contents) bool {
+	return sameContents(side, base) && k.emptied == nil && k.followsTags(base, side)
 }
 
 // isStranger reports whether the side's table was created under another name than the base's, and renamed to its name.

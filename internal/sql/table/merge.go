@@ -231,9 +231,9 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		}
 	}
 	switch base, ours, theirs := t.base, t.ours, t.theirs; {
-	case sameContents(theirs, base) && t.byThem.followsTags(base, theirs):
+	case t.byThem.isAsBefore(base, theirs):
 		return nil
-	case sameContents(ours, base) && t.byUs.followsTags(base, ours):
+	case t.byUs.isAsBefore(base, ours):
 		m.root.set(name, theirs)
 		return nil
 	case name == fragmentTable && (base == nil || ours == nil || theirs == nil):

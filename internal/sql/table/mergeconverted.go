@@ -121,7 +121,7 @@ func convertValues(ctx *sql.Context, from, to *coder, row layout.Row, added sql.
 // refuseOldValues takes a row's versions in our layout. Neither side may give a value to a column that the other has replaced.
 func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) error {
 	const replaced = "dropped that column and added one of the same name"
-	const emptied = "emptied that column in one commit, which may have dropped it and added it again"
+	const emptied = "emptied that column in one commit, which may have dropped it and added it again, or may have brought back an earlier one"
 	var emptiedByThem []int
 	for _, at := range r.byThem.emptied {
 		if own := sameColumn(r.theirs.layout, at, r.ours.layout); own >= 0 && !slices.Contains(r.byUs.replaced, own) {

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // One commit may stand for several, as a squash does, or a merge as seen from one parent. Its tables then need not show
@@ -40,6 +41,10 @@ const (
 	// bornElsewhere has the life of a new column. It is not stored.
 	bornElsewhere
 )
+
+func (o Origin) bringsBack(column *layout.Column) bool {
+	return o.Kind == BroughtBack && strings.EqualFold(o.Column, column.Name)
+}
 
 // originsOf ignores letter case, since earlier releases named tables in lower case.
 func originsOf(origins []Origin, table string) []Origin {

@@ -62,7 +62,11 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 		return table.Traces{}, err
 	}
 	own, err := m.tracesOver(ctx, c.Commit, parents)
-	own.MayHideDrops = mayHideDrops(c) && (isUntold(c, parents[0]) && parents[0].Root != c.Root || hasDoubts(c.Message))
+	if err != nil || !mayHideDrops(c) {
+		return own, err
+	}
+	step, err := m.foreignStep(ctx, c, parents[0])
+	own.MayHideDrops = step.IsUntold && step.From != step.To || len(step.Doubts) > 0
 	return own, err
 }
 
@@ -72,14 +76,21 @@ func mayHideDrops(c *commit.Commit) bool {
 	return len(c.Parents) == 1 && (c.IsForeign() || hasDoubts(c.Message))
 }
 
-// isUntold reports whether only its tables could show that. Earlier releases did not mark their reverts either. So one
-// counts only if it undoes a change, names nothing that it has made anew, and follows another commit that may be Dolt's.
-func isUntold(c, parent *commit.Commit) bool {
-	if !c.IsForeign() || !isRevert(c.Message) {
-		return c.IsForeign()
+// foreignStep takes a commit that mayHideDrops. Earlier releases did not mark their reverts either. So one is searched only
+// if it names nothing that it has made anew, and the commit whose change it may undo or redo may be Dolt's too.
+func (m merging) foreignStep(ctx context.Context, c, parent *commit.Commit) (table.ForeignStep, error) {
+	step := table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: c.IsForeign(), Doubts: doubtsIn(c.Message)}
+	if !step.IsUntold || !step.IsRevert {
+		return step, nil
 	}
 	origins, undoes := foldedIn(c.Message)
-	return undoes && len(origins) == 0 && parent.IsForeign()
+	step.IsUntold, step.Undoes = len(origins) == 0 && parent.IsForeign(), undoes
+	if !step.IsUntold || undoes || len(parent.Parents) == 0 {
+		return step, nil
+	}
+	redone, err := commit.Load(ctx, m.chunks, parent.Parents[0])
+	step.IsUntold = err == nil && redone.IsForeign()
+	return step, err
 }
 
 // foreignSteps takes the traces between the two commits, and like those looks both ways.
@@ -101,7 +112,7 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) ta
 					} else if parent == nil {
 						continue
 					}
-					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: isUntold(c, parent), Doubts: doubtsIn(c.Message)}, nil) {
+					if step, err := m.foreignStep(ctx, c, parent); !yield(step, err) || err != nil {
 						return
 					}
 				}

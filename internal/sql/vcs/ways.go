@@ -24,6 +24,8 @@ type wayfinder struct {
 	brought map[[2]chunk.Addr][]table.Origin
 	// known has the commits that the transaction's walks know, so that each of many reverts need not read the others again.
 	known map[chunk.Addr]*step
+	// isInPast says that its ways are the past of a leg, and need none of their own.
+	isInPast bool
 }
 
 // lineage takes the traces between the two commits.
@@ -99,6 +101,25 @@ func (f wayfinder) way(ctx *sql.Context, from, to *commit.Commit) (table.Way, er
 	return way, err
 }
 
+// maxPast bounds the landmarks that are read for the past of a revert.
+const maxPast = 4096
+
+// past leads to a commit from the first of its history, or from maxPast landmarks before it.
+func (f wayfinder) past(ctx *sql.Context, to *commit.Commit) (table.Way, error) {
+	f.isInPast, f.inFull, f.brought = true, false, map[[2]chunk.Addr][]table.Origin{}
+	from := to
+	for i := 0; i < maxPast && len(from.Parents) > 0; i++ {
+		parent, err := commit.Load(ctx, f.chunks, from.Parents[0])
+		if err == nil {
+			from, err = f.leap(ctx, parent)
+		}
+		if err != nil {
+			return table.Way{}, err
+		}
+	}
+	return f.way(ctx, from, to)
+}
+
 func (f wayfinder) leap(ctx context.Context, c *commit.Commit) (*commit.Commit, error) {
 	if f.inFull {
 		return c, nil
@@ -116,6 +137,9 @@ func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*tabl
 	if len(parents) == 1 {
 		leg.Step, leg.TellsAll = stepOf(c.Commit, parents[0]), c.Mark != serial.Unmarked
 		leg.Origins, leg.Undoes = foldedIn(c.Message)
+		if leg.IsRevert && !leg.TellsAll && !f.isInPast {
+			leg.Past = func(ctx *sql.Context) (table.Way, error) { return f.past(ctx, parents[0]) }
+		}
 	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
 		leg.Step = table.Step{From: parents[0].Root, To: c.Root}
 		leg.Origins, err = f.broughtBy(ctx, c, parents[0], parents[1])

@@ -1,0 +1,78 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// The reverts of Dolt and of earlier releases do not say which of the dropped columns with one tag they bring back. A merge
+// takes the last. It doubts that if there was another, unless the revert has restored the very values of the last.
+
+// doubtRevivals takes a table before and after a leg, and marks the dropped columns that this only seems to bring back.
+func (d *descent) doubtRevivals(ctx *sql.Context, l *tableLife, later *contents, leg Leg) error {
+	if leg.Past == nil {
+		return nil
+	}
+	for i := range later.layout.Columns {
+		column := &later.layout.Columns[i]
+		isTold := slices.ContainsFunc(leg.Origins, func(o Origin) bool { return o.bringsBack(column) })
+		if isTold || column.Generated || l.table.layout.ColumnByTag(column.Tag) >= 0 {
+			continue
+		}
+		at := l.revived(column, later, true, leg)
+		if at < 0 {
+			continue
+		}
+		isSure, err := d.start.restoresValues(ctx, l.name, &l.buried[at], later, i)
+		if err == nil && !isSure {
+			isSure, err = d.droppedOnlyOne(ctx, l, column.Tag, leg)
+		}
+		if err != nil {
+			return err
+		} else if !isSure {
+			l.buried[at].mayBeAnother = true
+		}
+	}
+	return nil
+}
+
+// droppedOnlyOne reports whether a table had lost no second column with a tag before a leg.
+func (d *descent) droppedOnlyOne(ctx *sql.Context, l *tableLife, tag uint64, leg Leg) (bool, error) {
+	if len(l.buriedWith(tag)) > 1 {
+		return false, nil
+	}
+	way, err := leg.Past(ctx)
+	if err != nil {
+		return false, err
+	}
+	past, err := follow(ctx, d.start.store, way)
+	if err != nil {
+		return false, err
+	}
+	return !slices.ContainsFunc(past.tables[l.name], func(life *tableLife) bool { return len(life.buriedWith(tag)) > 1 }), nil
+}
+
+// restoresValues reports whether a column has the values that a dropped one had, and any but its default.
+func (r *Root) restoresValues(ctx *sql.Context, name string, dropped *buriedColumn, later *contents, position int) (bool, error) {
+	if !ordersAlike(dropped.before.layout, later.layout) {
+		return false, nil
+	}
+	empty, emptyErr := r.withOnlyDefaults(ctx, name, later, []int{position})
+	differ, err := r.differ(ctx, dropped.before, later)
+	if err = cmp.Or(emptyErr, err); err != nil || len(empty) > 0 {
+		return false, err
+	}
+	was, is := &dropped.before.layout.Columns[dropped.position], &later.layout.Columns[position]
+	if was.Place != is.Place {
+		return false, nil // so equal rows prove nothing
+	}
+	for change, err := range storedChanges(ctx, differ) {
+		if err != nil || change.after.Exists() && !bytes.Equal(fieldIn(change.before, was), fieldIn(change.after, is)) {
+			return false, err
+		}
+	}
+	return true, ctx.Err()
+}
