@@ -78,6 +78,10 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 		}
 	}
 	from, start := newCoder(r.base.layout, r.name, &r.root.storage), newCoder(theirs, r.name, &r.root.storage)
+	narrowed := slices.DeleteFunc(allColumns(theirs), func(i int) bool {
+		was := sameColumn(theirs, i, from.layout)
+		return was < 0 || theirs.Columns[i].Generated || !losesValues(&from.layout.Columns[was], &theirs.Columns[i])
+	})
 	err = r.rewriteBase(ctx, r.theirs.layout, func(to *coder, row layout.Row) (layout.Row, error) {
 		var migrated layout.Row
 		values, err := convertValues(ctx, from, start, row, nil)
@@ -86,11 +90,58 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 		}
 		if err != nil && ctx.Err() == nil && !convertible(from.layout, to.layout) {
 			return r.refitted(ctx, row, err)
+		} else if err == nil && len(narrowed) > 0 {
+			err = r.refuseRoundedEdits(ctx, from, to, narrowed, row, migrated)
 		}
 		return migrated, err
 	})
 	r.byUs.columns, r.byThem.columns = nil, nil
 	return err
+}
+
+// refuseRoundedEdits takes a row of the base before and after its migration. A value that this has rounded may be one
+// that neither side ever had. So it cannot tell which side has edited, and the two must not differ there.
+func (r *rowMerger) refuseRoundedEdits(ctx *sql.Context, from, to *coder, narrowed []int, row, migrated layout.Row) error {
+	rounded, err := roundedAmong(ctx, from, to, narrowed, row, migrated)
+	if err != nil || rounded == nil {
+		return err
+	}
+	l := r.ours.layout
+	ours, ourErr := r.ours.maps[0].Find(ctx, &r.root.storage, l.Primary, migrated.Key)
+	theirs, theirErr := r.theirs.maps[0].Find(ctx, &r.root.storage, l.Primary, migrated.Key)
+	if err := cmp.Or(ourErr, theirErr); err != nil || sameRow(ours, theirs) {
+		return err
+	}
+	for _, i := range rounded {
+		same := !l.Keyless && ours.Exists() && theirs.Exists()
+		if same {
+			same, err = to.Same(ctx, i, ours, theirs)
+		}
+		if err != nil {
+			return err
+		} else if !same {
+			return rowClash(fmt.Sprintf("both sides changed a column's type, and differ in row %s, whose %s that type does not hold exactly",
+				r.root.describeRow(ctx, r.name, from.layout, row), l.Columns[i].Name))
+		}
+	}
+	return nil
+}
+
+// roundedAmong keeps those columns of a migrated row whose values do not convert back to the old ones.
+func roundedAmong(ctx *sql.Context, from, to *coder, columns []int, row, migrated layout.Row) (rounded []int, _ error) {
+	old, oldErr := from.DecodeStored(ctx, row)
+	values, err := to.DecodeStored(ctx, migrated)
+	if err = cmp.Or(oldErr, err); err != nil {
+		return nil, err
+	}
+	for _, i := range columns {
+		was := sameColumn(to.layout, i, from.layout)
+		back, misfit := modified(ctx, values[i], &to.layout.Columns[i], &from.layout.Columns[was])
+		if misfit != nil || !isSameValue(ctx, old[was], back) {
+			rounded = append(rounded, i)
+		}
+	}
+	return rounded, ctx.Err()
 }
 
 // refitted takes a row of the base that does not fit the new types, so that each side has changed or deleted it.
