@@ -85,6 +85,21 @@ func TestAColumnThatOnceHadADroppedOnesNameKeepsANewRowsValue(t *testing.T) {
 	}
 }
 
+func TestATableThatBothSidesRenamedIsStillOneAfterARevertedRebuild(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, rebuild := range [][]string{
+		steps("CREATE TABLE fresh LIKE t", "ALTER TABLE fresh ADD c INT", "INSERT INTO fresh SELECT *, 0 FROM t",
+			"RENAME TABLE t TO retired, fresh TO t", "DROP TABLE retired"),
+		reloaded("id INT PRIMARY KEY, a INT, b INT", "(1, 10, 20), (2, 30, 41)"),
+	} {
+		const rename = "RENAME TABLE first TO t"
+		forked{
+			one:   slices.Concat(steps(rename), rebuild, steps(fmt.Sprintf("CALL dolt_revert('HEAD~%d..HEAD')", len(rebuild)))),
+			other: steps("UPDATE first SET a = 11 WHERE id = 1", rename), rows: "1,11,20; 2,30,40",
+		}.check(t, server, "CREATE TABLE first (id INT PRIMARY KEY, a INT, b INT)", "INSERT INTO first VALUES (1, 10, 20), (2, 30, 40)")
+	}
+}
+
 func TestATableThatBothSidesRenamedMergesAgainstWhatItWas(t *testing.T) {
 	server := compattest.Ours(t)
 	const draft = "CREATE TABLE draft (id INT PRIMARY KEY, lanes INT)"

@@ -244,3 +244,25 @@ func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEdit(t *testing.T) {
 		assert.Equal(t, "10,1", c.ask("SELECT v, w FROM t WHERE id = 1"))
 	})
 }
+
+func TestANewRowKeepsItsValueAcrossARenameAndAnEarlierReleasesSquashOfARebuild(t *testing.T) {
+	const rename = "ALTER TABLE t RENAME COLUMN v TO w"
+	for _, around := range [][2]string{{rename, "DO 1"}, {"DO 1", rename}} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must(forked, "INSERT INTO `db/edit`.t VALUES (3, 30)", "CALL dolt_branch('work')", "USE `db/work`", around[0])
+		commitWork(t, node, "rename", true)
+		c.must("CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO retired, fresh TO t", "DROP TABLE retired")
+		commitWork(t, node, "rebuild", true)
+		c.must(around[1], "USE db")
+		commitWork(t, node, "rename", true)
+		c.must("CALL dolt_merge('edit')")
+		c.expect("SELECT w FROM t", "10; 20; 30")
+	}
+}
+
+func TestANewRowLosesNoValueToAColumnThatAnUnmarkedCommitMayHaveCopied(t *testing.T) {
+	c := squashedByDolt(t, fillW, "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = w", dropW, "ALTER TABLE t RENAME COLUMN tmp TO w")
+	c.must("CALL dolt_branch('added', 'main~')", "INSERT INTO `db/added`.t VALUES (3, 30, 300)", "ALTER TABLE t RENAME COLUMN w TO x")
+	assert.Contains(t, c.ask("CALL dolt_merge('added')"), "may have put another in its place")
+}

@@ -48,6 +48,15 @@ func committedByDolt(t *testing.T, message, before string, work ...string) testC
 
 // commitUnmarked gives main the tables of the branch work, as Dolt or an earlier release would.
 func commitUnmarked(t *testing.T, node *repotest.Node, message string) {
+	commitWork(t, node, message, false)
+}
+
+// commitWork is commitUnmarked, or else writes a routine commit, as 49fb151c did if a table showed no drop of a column.
+func commitWork(t *testing.T, node *repotest.Node, message string, isRoutine bool) {
+	write := commit.Write
+	if isRoutine {
+		write = commit.WriteRoutine
+	}
 	ctx := t.Context()
 	refs, _ := remotetest.Refs(t, node, "db")
 	view, err := node.Read(ctx, repo.Need{})
@@ -57,7 +66,7 @@ func commitUnmarked(t *testing.T, node *repotest.Node, message string) {
 	worked, workErr := commit.Load(ctx, view, refs["refs/heads/work"])
 	require.NoError(t, errors.Join(headErr, workErr))
 	remotetest.Set(t, node, "db", func(stage chunk.ReadWriter) map[string]chunk.Addr {
-		squash, err := commit.Write(ctx, stage, nil, worked.Root, commit.Meta{Message: message}, head)
+		squash, err := write(ctx, stage, nil, worked.Root, commit.Meta{Message: message}, head)
 		require.NoError(t, err)
 		return map[string]chunk.Addr{"refs/heads/main": squash.Addr}
 	})

@@ -50,8 +50,8 @@ type buriedColumn struct {
 	// before is the last version of the table that had it, at that position.
 	before   *contents
 	position int
-	// hasCopy says that another column counts as this one, and mayBeRenamed that it went as the table was made anew with
-	// a new column.
+	// hasCopy says that another column counts as this one, and mayBeRenamed that it went in a commit which does not tell
+	// whether a new column is its copy.
 	hasCopy, mayBeRenamed bool
 	// lookalike says that a new column has made the table what it was before, so that its bytes prove nothing.
 	lookalike bool
@@ -168,7 +168,12 @@ func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) 
 	}
 	for i, column := range l.columns {
 		if !slices.Contains(sources, i) {
-			l.buried = append(l.buried, buriedColumn{columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i})
+			// A new namesake with another tag was renamed in this very commit, so it may be a copy.
+			heir := later.layout.ColumnByName(l.table.layout.Columns[i].Name)
+			mayBeCopied := !leg.TellsAll && len(leg.Origins) == 0 && heir >= 0 && next[heir].born && next[heir].bornAt == time
+			l.buried = append(l.buried, buriedColumn{
+				columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i, mayBeRenamed: mayBeCopied,
+			})
 		}
 	}
 	for i := range next {

@@ -66,12 +66,14 @@ type tableLife struct {
 	columnLives
 	// successor says that the table only has the name of the earlier one, and displaced that it got that by a rename.
 	successor, displaced bool
+	// isReverted says that a revert has put a table with other tags in its place.
+	isReverted bool
 	// passed says that a key need not mean the same row any more. That ends if the table is filled with a copy of model.
 	passed bool
 	model  *contents
 	// firstRows is the version with which such a table was first filled.
 	firstRows *contents
-	// needsAllRenames says that columns got other names between two legs, and that it matters by which steps.
+	// needsAllRenames says that columns got other names or tags between two legs, and that it matters by which steps.
 	needsAllRenames bool
 	// aside is the table that made way for a successor, and anew says that this one began empty in its place.
 	aside *tableLife
@@ -127,7 +129,7 @@ func (d *descent) livesOf(ctx context.Context, name string, now *contents) ([]*t
 			recreated := !shareTag(l.table.layout, now.layout)
 			l.passed = l.passed || recreated
 			sources := pairColumns(l.table.layout, now.layout, recreated, nil)
-			l.needsAllRenames = l.needsAllRenames || mayBeReload(l.table.layout, now.layout) || l.renamesPossibleCopy(now, sources)
+			l.needsAllRenames = l.needsAllRenames || recreated || mayBeReload(l.table.layout, now.layout) || l.renamesPossibleCopy(now, sources)
 			l.become(now, sources, d.time, Leg{})
 		}
 		l.table = now

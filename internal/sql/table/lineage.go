@@ -119,6 +119,11 @@ func (l *Lineage) renames(ctx *sql.Context, store Store) (map[string]string, err
 		if len(lives) > 0 {
 			renamed[name] = l.nameOnBase(lives[0])
 		}
+		if at := slices.IndexFunc(lives, (*tableLife).isRestored); at >= 0 && renamed[name] == "" {
+			if former := l.nameOnBase(lives[at]); former != name {
+				renamed[name] = former
+			}
+		}
 	}
 	l.renamed = renamed
 	return renamed, nil
