@@ -254,8 +254,14 @@ func TestAMemberAmongBytesAndANumberKeepsItsNumberInAFormula(t *testing.T) {
 
 func TestTheRarestSpellingsAreMySQLs(t *testing.T) {
 	const bug = "rarest-spellings-differ"
-	compattest.Run(t, []string{"CREATE TABLE t (id INT, f FLOAT)", "INSERT INTO t VALUES (1, 1.1)"},
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT, f FLOAT, KEY (id))", "INSERT INTO t VALUES (1, 1.1)",
+		"CREATE TABLE d (j JSON, b BIGINT, v INT AS (j->'$.n' BETWEEN 2 AND b))", `INSERT INTO d (j, b) VALUES ('{"n": "15"}', 20)`,
+	},
 		compattest.Case{Query: "SELECT x'c3a9' LIKE _latin1 x'e9'", Want: "0", OpenBug: bug, Wrong: "1"},
+		compattest.Case{Query: "SELECT v FROM d", Want: "1", OpenBug: bug, Wrong: "0"},
+		compattest.Case{Query: "SELECT f FROM t UNION ALL SELECT 'x'", Want: "1.1000000238; x", OpenBug: bug, Wrong: "1.1; x"},
+		compattest.Case{Query: "SELECT CONCAT(MAX(f)) FROM t GROUP BY id", Want: "1.100000023841858", OpenBug: bug, Wrong: "1.1"},
 		compattest.Case{
 			Query: "SELECT GROUP_CONCAT((SELECT MAX(f) FROM t) ORDER BY id) FROM t", Want: "1.100000023841858", OpenBug: bug, Wrong: "1.1",
 		})

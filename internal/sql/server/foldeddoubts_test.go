@@ -216,6 +216,27 @@ func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testi
 	}
 }
 
+func TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond(t *testing.T) {
+	for _, last := range []string{"UPDATE t SET w = 6 WHERE id = 2", "DROP TABLE t"} {
+		answer := revertedUnmarked(t, addW, fillW, restored, dropW, addW, forked, last).ask("CALL dolt_merge('edit')")
+		knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
+			assert.Contains(t, answer, "merge refused")
+		})
+	}
+}
+
+func TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, forked, "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "CALL dolt_branch('work')", "USE `db/work`", dropW, addW,
+		"UPDATE t SET w = 6 WHERE id = 2", "USE db")
+	commitWork(t, node, "squashed or amended", true)
+	answer := c.ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge refused")
+	})
+}
+
 func TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit(t *testing.T) {
 	for name, statements := range map[string][]string{
 		"an empty one":            {addW, forked, restored, dropW},
