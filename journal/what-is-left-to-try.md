@@ -17,10 +17,10 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## No claim that a fix is impossible
 
-- unmarked-revert-tells-too-little: compare the restored values with those of each dropped column, and clash if two fit.
+- unmarked-revert-tells-too-little: a real partial fix. Reading the past of every unmarked revert of a write is untried.
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
 - voter-lags-in-storm-at-size and failing-disk-delays-big-commit: neither was traced, and neither has a test. Run their storms on 49fb151c first.
-- rarest-spellings-differ: three of its cases have no expected failure. Nor has the revert of a revert in unmarked-revert-tells-too-little.
+- rarest-spellings-differ: no fix was tried.
 
 ## The argument holds
 
@@ -40,6 +40,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 These come from independent, model-run tests of the fixes.
 
 - Each revert of a revert doubles the backslashes in its message, and the 23rd in a row is refused for its 16 MiB. That is no bug: Dolt 2.3.0 gives the same lengths, as far as the twelfth that was compared.
-- About 0.4% of random histories of columns clash in a merge where 49fb151c merged. That was not traced. Equal tables without a key clash if their migration both deleted and edited rows.
+- Equal tables without a key clash if their migration both deleted and edited rows.
 - A slow clock that is slewed right moves the boot clock too, so a lone primary may take its doubt back. That was only read.
 - A promotion drops a source of the old log that gives nothing for 5 s. That was only read.

@@ -31,8 +31,9 @@ Still not noticed are:
 **Test.** `TestUnlockingFailsIfAPlainReaderOnAnotherNodeHasReadPastTheLock`, seen to fail, `TestUnlockingAsksEveryNodeThatMayHaveHadAWorker`,
 `TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused`, `TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock`,
 `TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails`, `TestUnlockingFailsIfAWorkerHasReadPastTheLock`,
-`TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects`, and the expected failures `TestAWorkerInAnotherProcessReadsThePositionOfTheLock`
-and `TestAWorkerThatCannotAskTheLeaderReadsThePositionOfALockWhoseHolderDisconnects`.
+`TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects`, and the expected failures `TestAWorkerInAnotherProcessReadsThePositionOfTheLock`,
+`TestAWorkerThatCannotAskTheLeaderReadsThePositionOfALockWhoseHolderDisconnects` and those in `server/tornworkers_test.go`, which have the other cases. For the silent primary and the
+loose bound a stand-in answers the roll call, so those two would not notice a cure in the leader.
 
 **Cost.** A read lock and a consistent snapshot each take a call to the leader. A global lock and its `UNLOCK TABLES` each take an answer from every node.
 For 33 s after a follower dies, by default, a global lock waits. A follower that stops, or a node that starts, while the lock is held fails the dump.

@@ -8,7 +8,7 @@
 **How it showed.**
 
 - `GROUP_CONCAT` of a subquery's `FLOAT` has fewer digits. So have a `FLOAT` in a `UNION` with a text, and some [grouped extremes](derived-subquery-float-has-more-digits.md).
-- `CONCAT(TIMESTAMP(?))` of a `DATE` parameter, and a `TIME` parameter in most functions of texts, lack `.000000`.
+- `CONCAT(TIMESTAMP(?))` of a `DATE` parameter, and a `TIME` parameter in `LENGTH` and other functions of texts, lack `.000000`.
 - A `DATE` parameter is `IN (SELECT ...)` a text of its day with another time.
 - Bytes `LIKE _latin1 x'E9'` go by that letter's UTF-8.
 - A formula compares a document as such in a `BETWEEN` that has a `BIGINT`, where a query reads the text `"15"` as a number.
@@ -17,4 +17,5 @@
 
 **Fix.** None was tried.
 
-**Test.** The expected failure `TestTheRarestSpellingsAreMySQLs` in `internal/sql/compat` has `GROUP_CONCAT` and `LIKE`. The others have none.
+**Test.** The expected failures `TestTheRarestUsesOfDateAndTimeParametersAreMySQLs` in `internal/sql/server`, for the parameters, and
+`TestTheRarestSpellingsAreMySQLs` in `internal/sql/compat`, for the rest. Their answers are those of MySQL 9.6.

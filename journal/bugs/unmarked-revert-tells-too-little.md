@@ -6,19 +6,39 @@
 **Found by** a model-run reading of the fixes of [range-revert-revives-wrong-column](range-revert-revives-wrong-column.md) and
 [pick-misses-dolts-emptied-column](pick-misses-dolts-emptied-column.md). 49fb151c has it too.
 
-**How it showed.** A column was dropped, added and dropped, and such a revert restored the first. A merge put an edit of the second into it. So it does
-if one commit of Dolt's dropped and added a column, and Dolt reverts that on top of a commit that was made here, or reverts its revert. And so it does after an earlier release has
-squashed such a commit of Dolt's with a later value, or amended it.
+**How it showed.** A merge put an edit of one column into another of its name, after each of these:
+
+| History | State |
+|---|---|
+| A column was dropped, added and dropped, and such a revert restored the first | clashes, unless the first drop is over 4,096 landmarks back |
+| One commit of Dolt's dropped and added a column, and Dolt reverted its revert | clashes, unless one of the two commits before that was made here |
+| Dolt reverted that commit on top of one that was made here | open |
+| An earlier release reverted, as one range, a drop, an addition, and a write or the table's drop | open |
+| An earlier release squashed that commit of Dolt's with a later value, or amended it | open |
 
 **Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
 
-**Fix.** None. Nothing was tried for the first case: the restored values could be compared with those of each dropped column. An old squash with a
-later value has the bytes of an `UPDATE`, like [Dolt's own](dolt-drop-add-merges-silently.md).
+**Fix.** In part. A merge compares the restored values with those of the column that was dropped last (`table/untoldrevivals.go`). If they differ, or are
+all defaults, it looks for an earlier dropped column with that tag, also before its base. If there is one, an edit of that column clashes. The values never
+choose the earlier column, since a range may also undo the writes to the later one. A revert of a revert is searched for the signs of a hidden drop, like the commit that it redoes.
 
-**Tried and failed.** For the second, every unmarked revert was searched for the signs. That [refused everyday merges](upgrade-doubts-own-alters.md) across the
+Random histories with one column that comes and goes were made by 49fb151c and by Dolt, and then merged here:
+
+| Made by | Merges | Wrong before | Wrong now | Right before, and now a clash |
+|---|---|---|---|---|
+| Dolt 2.3.0 | 457 | 9 | 0 | 7 |
+| 49fb151c | 2,614 | 60 | 31 | 55 |
+
+The wrong ones that were read are those of the fourth row. The tables around such a revert, and around an old squash with a later value, are those of an `UPDATE`, like
+[Dolt's own](dolt-drop-add-merges-silently.md). Reading the past of every unmarked revert of a write could find the former, and is untried.
+
+**Tried and failed.** For the third row, every unmarked revert was searched for the signs. That [refused everyday merges](upgrade-doubts-own-alters.md) across the
 reverts of 49fb151c.
 
-**Test.** The expected failure `TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond` in `internal/sql/server` has the first case,
-and `TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn` the second. The revert of a revert, the squash and the amend have none.
+**Test.** In `internal/sql/server`, `TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond` and `TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes`,
+both seen to fail, and `TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit`. The expected failures are `TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn`,
+`TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond` and `TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit`.
 
-**Cost.** None.
+**Cost.** A merge across such a revert of a drop compares the table with its version before the drop, and may read 4,096 earlier landmarks. If the column was
+dropped twice and came back empty, an edit clashes even if the revert meant the later one. So it does if a range that 49fb151c reverted ends in an unmarked
+commit and its revert, and leaves the column empty. `--ours` or `--theirs` settles both.
