@@ -40,7 +40,9 @@ func TestPiecesOfTwoJournalsAreNotJoined(t *testing.T) {
 	kept := s.dolt.NewCommit(noise(2, 100<<10))
 	s.dolt.BeforeAnswer.Store(new(func(r *http.Request) {
 		first, _, _ := strings.Cut(strings.TrimPrefix(r.Header.Get("Range"), "bytes="), "-")
-		if start, _ := strconv.Atoi(first); start > len(before.Journal)+32<<10 {
+		start, _ := strconv.Atoi(first)
+		// Only the second piece waits. Pieces begin in any order and two at a time, so two that waited could shut out the first.
+		if past := start - len(before.Journal); past > 32<<10 && past < 128<<10 {
 			replaced.Do(func() {
 				require.Eventually(t, func() bool { return s.dolt.LargestRange.Load() == 64<<10 }, time.Minute, time.Millisecond)
 				s.dolt.Restore(before)
