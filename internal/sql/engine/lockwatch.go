@@ -58,16 +58,17 @@ func (s *Session) setLockWatch(w *lockWatch) {
 	if w == s.lockWatch {
 		return
 	}
-	if old := s.lockWatch; old != nil {
-		old.abandoned.Store(!old.unlocked.Load())
-		old.post.end()
-	}
 	ws := &s.engine.lockWatches
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	list := slices.DeleteFunc(append(slices.Clone(ws.all()), w),
 		func(listed *lockWatch) bool { return listed == nil || listed == s.lockWatch })
 	ws.list.Store(&list)
+	// The list comes first, so that a worker which has been told of the lock's end cannot pass it again.
+	if old := s.lockWatch; old != nil {
+		old.abandoned.Store(!old.unlocked.Load())
+		old.post.end()
+	}
 	s.lockWatch = w
 }
 

@@ -46,7 +46,7 @@ type Session struct {
 	client   Client
 	activity activity
 	readLock offeredLock
-	// ended is closed after the last statement.
+	// ended is closed after the last statement, once the session holds nothing.
 	ended chan struct{}
 	// times follows @@time_zone.
 	times calendar.View
@@ -161,7 +161,7 @@ func (s *Session) Close() {
 	s.engine.mu.Lock()
 	delete(s.engine.sessions, s.client.ID)
 	s.engine.mu.Unlock()
-	close(s.ended)
+	defer close(s.ended)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.release()
