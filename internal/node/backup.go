@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -40,23 +42,35 @@ func ServeBackup(ctx context.Context, opts Options, b Backup) error {
 	if err != nil {
 		return err
 	}
-	// What a node has set aside may be the only copy of an archive's past, so any part of it is of use.
-	path, _ := filepath.Abs(b.Dir)
-	isSetAside := strings.HasPrefix(filepath.Base(path), keptName+".")
-	st, err := openExisting(store.Options{Dir: b.Dir, ReadOnly: true, Salvage: isSetAside, Format: serial.Format{}, Logger: n.logger})
+	st, err := openBackup(b.Dir, n.logger)
 	if err != nil {
 		return err
 	}
+	return errors.Join(n.serveBackup(ctx, st, b), st.Close())
+}
+
+func openBackup(dir string, logger *slog.Logger) (*store.Store, error) {
+	// What a node has set aside may be the only copy of an archive's past, so any part of it is of use.
+	path, _ := filepath.Abs(dir)
+	isSetAside := strings.HasPrefix(filepath.Base(path), keptName+".")
+	st, err := openExisting(store.Options{Dir: dir, ReadOnly: true, Salvage: isSetAside, Format: serial.Format{}, Logger: logger})
+	if err != nil {
+		return nil, err
+	}
 	if !isSetAside {
-		err = cmp.Or(st.RequireAll(), st.CheckLengths())
+		err = st.CheckLengths()
 	}
 	if err == nil && st.Head().Position == 0 {
 		err = errors.New("it is at position 0, and so is empty or unfinished")
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("%s is no backup: %w", b.Dir, err), st.Close())
+		return nil, errors.Join(fmt.Errorf("%s is no backup: %w", dir, err), st.Close())
 	}
-	return errors.Join(n.serveBackup(ctx, st, b), st.Close())
+	// Such a directory can never be completed, and it too may be the only copy of a past or of a fork.
+	if st.RequireAll() != nil {
+		logger.Warn("this directory lacks some data, so it is no backup, and a read that needs that data fails", "dir", dir)
+	}
+	return st, nil
 }
 
 func openForBackup(opts Options) (_ *Node, err error) {
@@ -159,7 +173,22 @@ func (f frozen) Read(_ context.Context, need repo.Need) (repo.View, error) {
 	if at := f.store.Head().Position; needsMore || need.MinPosition > at {
 		return nil, fmt.Errorf("%w: it serves a backup, which ends at position %d", repo.ErrStale, at)
 	}
-	return need.Checked(f.store.View(), nil)
+	view := f.store.View()
+	if !view.HasAll() {
+		return need.Checked(unfinished{view}, nil)
+	}
+	return need.Checked(view, nil)
+}
+
+// unfinished is a view whose missing chunks will never come. They count as damage, past which a hash can still be read.
+type unfinished struct{ *store.View }
+
+func (v unfinished) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	data, err := v.View.Get(ctx, addr)
+	if chunk.IsMissing(err) {
+		err = fmt.Errorf("%w: %w", chunk.ErrDamagedStore, err)
+	}
+	return data, err
 }
 
 func (frozen) Submit(context.Context, *reflog.Proposal, repo.Stage) (reflog.Position, error) {
@@ -176,7 +205,7 @@ func (f frozen) Status() status.Node {
 	head := f.store.Head()
 	return status.Node{
 		Self: status.Self{Name: "backup"}, State: status.Stopped, Epoch: head.Epoch.Number, Position: head.Position,
-		Durable: head.Position, Whole: head.Position, Oldest: f.store.Oldest(), Floor: head.Position,
+		Durable: head.Position, Whole: f.store.WholeAt(), Oldest: f.store.Oldest(), Floor: head.Position,
 	}
 }
 
