@@ -22,7 +22,14 @@ func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, e
 	if err := i.group.AwaitHistory(ctx, request.Position, request.Time); err != nil && request.By != "" {
 		return undo.Plan{}, err
 	}
-	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
+	archives := func() (all []undo.Archive) {
+		members, _ := i.archives(ctx) // without them, the voter's own objection stands
+		for _, m := range members {
+			all = append(all, i.reach(m))
+		}
+		return all
+	}
+	plan, err := undo.RunAsking(ctx, i.group, archives, httpapi.RightsOf(ctx).Author, request)
 	if isTooOld(err) {
 		plan, err = i.undoWithArchives(ctx, request, err)
 	}
@@ -37,16 +44,28 @@ func isTooOld(err error) bool {
 	return pruned || errors.Is(err, repo.ErrBeyondLog)
 }
 
-// undoWithArchives tries each archive, and first the one that goes back furthest.
-func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, failure error) (undo.Plan, error) {
+// archives begins with the one that goes back furthest.
+func (i *instance) archives(ctx context.Context) ([]status.Member, error) {
 	cluster, err := i.Cluster(ctx)
 	if err != nil {
-		return undo.Plan{}, errors.Join(failure, err)
+		return nil, err
 	}
 	archives := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(m status.Member) bool { return m.Archive == nil })
 	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(unbrokenAfter(a), unbrokenAfter(b)) })
+	return archives, nil
+}
+
+func (i *instance) reach(archive status.Member) undo.Archive {
+	return i.exchange.Load().Archive(archive.Peer, unbrokenAfter(archive))
+}
+
+func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, failure error) (undo.Plan, error) {
+	archives, err := i.archives(ctx)
+	if err != nil {
+		return undo.Plan{}, errors.Join(failure, err)
+	}
 	for _, m := range archives {
-		archive := i.exchange.Load().Archive(m.Peer, unbrokenAfter(m))
+		archive := i.reach(m)
 		plan, err := undo.RunWith(ctx, i.group, archive, httpapi.RightsOf(ctx).Author, request)
 		if !isTooOld(err) && !errors.Is(err, undo.ErrArchive) {
 			return plan, err

@@ -26,6 +26,37 @@ type Archive interface {
 // ErrArchive marks a failure that another archive may not have.
 var ErrArchive = errors.New("the archive failed")
 
+// archivePatience is how long an archive has to show that it has a commit.
+const archivePatience = 10 * time.Second
+
+// RunAsking is Run that turns to the archives if the voter has the log but lacks a commit, as a promoted replica may.
+// If none has that commit, the voter's own objection stands.
+func RunAsking(
+	ctx context.Context, node repo.Node, archives func() []Archive, author reflog.Author, request Request,
+) (Plan, error) {
+	own, refusal := Run(ctx, node, author, request)
+	if own.lacks.IsZero() {
+		return own, refusal
+	}
+	request.Position, request.Time = own.To, time.Time{}
+	for _, archive := range archives() {
+		if archive.Oldest() > own.To || !has(ctx, archive, own.lacks) {
+			continue
+		}
+		if plan, err := RunWith(ctx, node, archive, author, request); !errors.Is(err, ErrArchive) {
+			return plan, err
+		}
+	}
+	return own, refusal
+}
+
+func has(ctx context.Context, archive Archive, addr chunk.Addr) bool {
+	ctx, cancel := context.WithTimeout(ctx, archivePatience)
+	defer cancel()
+	_, err := archive.Get(ctx, addr)
+	return err == nil
+}
+
 // extendedView is a voter's view whose log begins with an archive's.
 type extendedView struct {
 	repo.View

@@ -44,6 +44,33 @@ func TestAnUndoFromAnArchiveOutlastsACollection(t *testing.T) {
 	require.Equal(t, good, refs)
 }
 
+// emptyArchive has no chunk.
+type emptyArchive struct{ sameArchive }
+
+func (emptyArchive) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
+	return nil, chunk.Missing(addr)
+}
+
+func TestAnUndoTakesFromAnArchiveACommitThatAPromotionGaveUp(t *testing.T) {
+	node := newNode(t)
+	good, _ := remotetest.Refs(t, node, "atlas")
+	point(t, node, "main")
+	undo := func(apply bool, archives ...Archive) (Plan, error) {
+		return RunAsking(t.Context(), without{node, good["refs/heads/main"]}, func() []Archive { return archives },
+			reflog.Author{}, Request{Pattern: "atlas", Position: 1, Apply: apply})
+	}
+	plan, err := undo(false, emptyArchive{})
+	require.NoError(t, err)
+	require.Contains(t, plan.Objection, "a promotion has lost")
+	_, err = undo(true, emptyArchive{})
+	require.ErrorContains(t, err, "a promotion has lost")
+
+	_, err = undo(true, emptyArchive{}, sameArchive{node})
+	require.NoError(t, err)
+	refs, _ := remotetest.Refs(t, node, "atlas")
+	require.Equal(t, good, refs)
+}
+
 // promoted has given up one commit, at a position.
 type promoted struct {
 	*repotest.Node

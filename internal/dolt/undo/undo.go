@@ -57,6 +57,8 @@ type Plan struct {
 	Objection string `json:"objection,omitempty"`
 	// Entry is the position of the entry that carried the plan out, or zero.
 	Entry reflog.Position `json:"entry,omitempty"`
+	// lacks, unless zero, is the commit that the plan cannot go back to, since the voter does not have it.
+	lacks chunk.Addr
 }
 
 // Step puts one ref back.
@@ -160,6 +162,9 @@ func (u *undoing) try(ctx context.Context) (Plan, error) {
 		return Plan{}, err
 	}
 	objection := u.complete(ctx, view, proposal)
+	if lost, isLost := errors.AsType[lostCommit](objection); isLost {
+		plan.lacks = lost.Target
+	}
 	if objection != nil && u.Apply {
 		return plan, fmt.Errorf("nothing was undone: %w", objection)
 	} else if objection != nil {
@@ -294,11 +299,17 @@ func checkPresent(view repo.View, p *reflog.Proposal) error {
 		if present, err := view.Has(update.Target); err != nil {
 			return err
 		} else if !present {
-			return fmt.Errorf("%s was then at commit %s, which a promotion has lost; choose another position, or a "+
-				"pattern without that ref", update.Name, update.Target)
+			return lostCommit(update)
 		}
 	}
 	return nil
+}
+
+type lostCommit reflog.Update
+
+func (l lostCommit) Error() string {
+	return fmt.Sprintf("%s was then at commit %s, which a promotion has lost; choose another position, or a "+
+		"pattern without that ref", l.Name, l.Target)
 }
 
 // checkBranchStays refuses to go back to before the database was created.
