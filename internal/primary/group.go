@@ -162,6 +162,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 		return nil, err
 	}
 	g := assemble(opts, m)
+	g.leadership.resumeDoubt()
 	record, err := g.raftLog.openLog()
 	if err != nil {
 		return nil, err

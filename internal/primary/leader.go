@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -40,6 +41,8 @@ type leadership struct {
 	// ownStatus is Group.Status.
 	ownStatus func() status.Node
 	lateness  ownLateness
+	// savedDoubt is what the doubtFile has. Like lateness, it is for keepDecisions alone.
+	savedDoubt clocks.Doubt
 
 	// mu guards term. It is not the core's lock, so no write waits for the reports of a thousand followers.
 	mu   sync.Mutex

@@ -132,7 +132,9 @@ func (c census) untilComplete(limits roster.Limits) roster.Limits {
 // tokens that the log does not list, and moves into the log what an earlier release kept in the notes.
 func (l *leadership) keepDecisions(ctx context.Context) {
 	l.noteUnconfirmed()
+	defer l.saveDoubt()
 	for parallel.Sleep(ctx, checkInterval) {
+		l.saveDoubt()
 		var edit decision.Edit
 		var due, limitIsDue bool
 		self := l.ownStatus()

@@ -67,13 +67,28 @@ func TestTheDoubtOfASlowClockOutlastsARestartWhileItsFollowerIsSilent(t *testing
 	n.clocks.NoteFollower("relay", true, time.Now(), n.clocks.Stamp())
 	require.True(t, n.writesAfter(main))
 	require.NoError(t, n.store.Sync(t.Context()))
-	n.stop()
-	n.start()
-	r.awaitReady(n)
-	isAfter := n.writesAfter(main)
-	knownbug.Open(t, "lone-clock-misleads-undo", "counts as made before", func(t require.TestingT) {
-		require.True(t, isAfter, "the write counts as made before a time that it followed")
-	})
+	for range 2 {
+		n.stop()
+		n.start()
+		r.awaitReady(n)
+		require.True(t, n.writesAfter(main), "the write counts as made before a time that it followed")
+	}
+}
+
+func TestADoubtThatHasEndedDoesNotComeBackAtARestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	for _, skew := range []time.Duration{time.Hour, 0} {
+		r.await("the saved doubt to follow the follower's clock", func() bool {
+			n.clocks.NoteFollower("relay", true, time.Now().Add(skew), n.clocks.Stamp())
+			saved, err := n.leadership.readDoubt()
+			return err == nil && (saved.Offset != 0) == (skew != 0)
+		})
+		n.stop()
+		n.start()
+		require.Equal(t, skew != 0, n.clocks.Skew() != nil)
+	}
 }
 
 func TestRebootedVotersServeWhileTheirFollowersAreAway(t *testing.T) {
