@@ -5,7 +5,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
-- lone-clock-misleads-undo: holds for a node that has never heard another. One that has could keep its doubt across a restart, until another clock agrees. Ending the doubt at a `forget` is a choice, which cures a refusal.
+- lone-clock-misleads-undo: holds for a node that has heard no other since its clock went wrong. Ending the doubt at a `forget` is a choice, which cures a refusal.
 - older-formula-differs-from-query: two real attempts, and it holds for stored rows. Formulas of floats are shown as what they compute. The same is untried for the rest: a `CASE` of texts might be shown with `LIKE`, which also goes letter by letter.
 - parallel-dump-still-torn: holds on the lock's node. For a cut-off worker it is a choice: a refusal was built, and taken back since it stopped all consistent snapshots in an outage.
 - dump-program-by-pid: a real partial fix, but no proof. A roll call for each worker is untried.
