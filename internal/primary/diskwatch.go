@@ -50,7 +50,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		case v.Recopy:
 			g.end(damage)
 		case v.Nudge:
-			g.spawn(g.nudge)
+			g.spawn(g.tickets.nudge)
 		case v.Sync && syncing.CompareAndSwap(false, true):
 			g.spawn(func(ctx context.Context) {
 				defer syncing.Store(false)
@@ -79,11 +79,6 @@ func (g *Group) watchRoom(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// nudge has the group commit a command that changes nothing.
-func (g *Group) nudge(ctx context.Context) {
-	g.seat.order(ctx, g.tickets.fence(g.tickets.run)) // a voter that sits out learns no outcome
 }
 
 // makesRoom reports whether a write may use the margin. A forced move may only if it brings no chunks, since an amended

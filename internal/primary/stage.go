@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -55,10 +56,29 @@ func (st *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
 	if len(roots) == 0 || len(wr.seat.standing().others()) == 0 {
 		return nil
 	}
+	defer wr.keepLogMoving(ctx)()
 	if err := wr.supply.spread(ctx, roots); err != nil {
 		wr.opts.Logger.Debug("the other voters may lack what a write builds on", "error", err)
 	}
 	return ctx.Err()
+}
+
+// quietLogPatience is how long the Raft log may stand still while chunks go ahead of a write.
+const quietLogPatience = 2 * time.Second
+
+// keepLogMoving gives a quiet log entries until stop is called. A write waits for the leader's copy of its chunks, and a leader
+// whose disk has stalled gives way only once an entry shows it that.
+func (wr *writer) keepLogMoving(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	wr.spawn(func(life context.Context) {
+		defer context.AfterFunc(life, cancel)()
+		for before := wr.seat.standing().Applied; parallel.Sleep(ctx, quietLogPatience); before = wr.seat.standing().Applied {
+			if wr.seat.standing().Applied == before {
+				wr.tickets.nudge(ctx)
+			}
+		}
+	})
+	return cancel
 }
 
 // pack gives a write what its record must carry, after shipping the chunks that are too many for it.
@@ -128,6 +148,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	}
 	shipment := wr.transfer.Ship(notice)
 	retract := wr.routing.announce(notice)
+	defer wr.keepLogMoving(ctx)()
 	admitted := make(chan struct{})
 	others := wr.supply.offer(notice, p.Targets(), admitted)
 	var lease *store.Lease

@@ -57,6 +57,11 @@ func (ts *tickets) fence(replaces uint64) command.Order {
 	return command.Order{Fence: &command.Fence{Voter: ts.name, Run: command.Run{ID: ts.run, Void: ts.abandoned}, Replaces: replaces}}
 }
 
+// nudge has the group commit a command that changes nothing.
+func (ts *tickets) nudge(ctx context.Context) {
+	ts.seat.order(ctx, ts.fence(ts.run)) // a voter that sits out learns no outcome
+}
+
 // currentRun is the process that the group takes for this voter, as far as the voter has applied.
 func (ts *tickets) currentRun() uint64 { return ts.machine.State().Fences.Runs[ts.name].ID }
 
