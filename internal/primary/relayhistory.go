@@ -49,7 +49,6 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 	waits := backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute}
 	var answered, copied, failed []keeper // of those that have answered, copied have nothing more
 	var notBefore time.Time
-	// Damage that this finds ends an only primary, so it waits until there is somebody to copy from.
 	lookOnce := sync.OnceFunc(func() {
 		isComplete, _ := h.isComplete() // in doubt it is not
 		h.beganComplete.Store(isComplete)
@@ -121,6 +120,9 @@ func (h *history) noteUncopied(keepers, copied []keeper, floor reflog.Position) 
 }
 
 func (h *history) copyFrom(ctx context.Context, k keeper, floor reflog.Position) error {
+	if _, err := h.isComplete(); err != nil { // the copy would read the same entries, and their damage end an only primary
+		return err
+	}
 	if err := h.transfer.Reclaim(ctx, []string{k.address}, floor); err != nil || !k.isRelay || h.store.Oldest() <= floor {
 		return err
 	}
@@ -137,7 +139,7 @@ func (h *history) seeksHistory() bool {
 // isComplete reports whether the voter has the log above the floor, and all of its commits.
 func (h *history) isComplete() (bool, error) {
 	floor := h.seat.roster().Rules.Floor
-	lacked, err := h.store.LackedOfGivenUp(floor)
+	lacked, err := h.store.PeekLackedOfGivenUp(floor)
 	return err == nil && len(lacked) == 0 && h.store.Head().Position > 0 && h.store.Oldest() <= floor, err
 }
 

@@ -44,9 +44,21 @@ func (v *View) lostTargets() (givenUp, error) {
 }
 
 // LackedOfGivenUp lists the commits that promotions have given up, that the log names after a position, and that the store lacks.
-func (s *Store) LackedOfGivenUp(after reflog.Position) (lacked []chunk.Addr, _ error) {
+func (s *Store) LackedOfGivenUp(after reflog.Position) ([]chunk.Addr, error) {
 	view := s.View()
 	defer view.Release()
+	return s.lackedOfGivenUp(view, after)
+}
+
+// PeekLackedOfGivenUp is LackedOfGivenUp for a node that can do without the answer. Damage in the log fails it, and nothing else.
+func (s *Store) PeekLackedOfGivenUp(after reflog.Position) ([]chunk.Addr, error) {
+	view := s.View()
+	defer view.Release()
+	view.isOptional = true
+	return s.lackedOfGivenUp(view, after)
+}
+
+func (s *Store) lackedOfGivenUp(view *View, after reflog.Position) (lacked []chunk.Addr, _ error) {
 	lost, err := view.lostTargets()
 	if err != nil || len(lost) == 0 {
 		return nil, err

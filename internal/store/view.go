@@ -15,6 +15,8 @@ type View struct {
 	store    *Store
 	state    *state
 	released atomic.Bool
+	// isOptional says that nobody needs what the view's sequences read, so their damage is not held against the store.
+	isOptional bool
 }
 
 var _ repo.View = (*View)(nil)
@@ -89,7 +91,10 @@ func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error]
 		}
 		defer v.state.held.release()
 		for item, err := range sequence {
-			if !yield(item, v.store.noteDamage(err)) || err != nil {
+			if !v.isOptional {
+				err = v.store.noteDamage(err)
+			}
+			if !yield(item, err) || err != nil {
 				return
 			}
 		}

@@ -11,7 +11,7 @@ that entry.
 **Cause.** Two fixes read an entry of the log at each start: that of [a slow clock,](added-voters-leave-slow-past-trusted.md) and that
 of [a voter's history.](relay-is-whole-without-its-history.md) The way to any entry leads over the frames before it in its file.
 
-**Fix.** The first takes its time from the voter's state. The second looks only once there is a node to copy from.
+**Fix.** The first takes its time from the voter's state. The second looks only once there is a node to copy from, [and then notes no damage.](promoted-primary-exits-on-old-damage.md)
 
 **Test.** `TestAnOnlyPrimaryServesWhileNobodyNeedsItsDamagedEntry`, seen to fail.
 

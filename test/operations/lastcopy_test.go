@@ -168,16 +168,22 @@ func TestAVoterThatTheGroupNeedsGoesOnPastItsDamagedRefs(t *testing.T) {
 
 func TestAnOnlyPrimaryServesWhileNobodyNeedsItsDamagedEntry(t *testing.T) {
 	t.Parallel()
-	c := localtest.Up(t, config.Standard(1, 0, 0))
-	only := c.Node("primary-1")
-	addPlaces(t, only, 1, 1)
-	_, err := connect(t, only.DSN("atlas")).Exec("CALL dolt_branch('long-ago')")
-	require.NoError(t, err)
-	addPlaces(t, only, 2, 2)
-	require.NoError(t, only.Stop())
-	exits(t, 0, "promote", "--config", only.Config, "--yes", "--force")
-	spoilText(t, filepath.Join(only.Data, "*.log"), "long-ago")
-	start(t, c, only)
-	assert.Never(t, func() bool { return strings.Contains(only.LogTail(20), "damaged") }, 2*time.Second, time.Second/10)
-	addPlaces(t, only, 3, 3)
+	for name, relays := range map[string]int{"alone": 0, "with a relay": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Up(t, config.Standard(1, relays, 0))
+			only := c.Node("primary-1")
+			addPlaces(t, only, 1, 1)
+			_, err := connect(t, only.DSN("atlas")).Exec("CALL dolt_branch('long-ago')")
+			require.NoError(t, err)
+			addPlaces(t, only, 2, 2)
+			exits(t, 0, "wait", "--node", only.HTTP)
+			require.NoError(t, only.Stop())
+			exits(t, 0, "promote", "--config", only.Config, "--yes", "--force")
+			spoilText(t, filepath.Join(only.Data, "*.log"), "long-ago")
+			start(t, c, only)
+			assert.Never(t, func() bool { return strings.Contains(only.LogTail(20), "damaged") }, 2*time.Second, time.Second/10)
+			addPlaces(t, only, 3, 3)
+		})
+	}
 }
