@@ -112,6 +112,7 @@ func (emptyHost) IsShipping(string) bool                       { return false }
 func (emptyHost) Start(protocol.Job)                           {}
 func (emptyHost) Describe(*status.Node)                        {}
 func (emptyHost) Needed() reflog.Position                      { return 0 }
+func (emptyHost) IsArchive() bool                              { return false }
 func (emptyHost) Stored() reflog.Position                      { return 0 }
 func (emptyHost) Copied() uint64                               { return 0 }
 

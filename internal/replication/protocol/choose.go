@@ -55,8 +55,7 @@ func (f *Follower) useOf(u *upstream) use {
 		return useless
 	}
 	position := f.position()
-	isCutOff := f.uncheckable != nil && *f.uncheckable == position && position < max(f.rules.Floor, u.offer.Route.Lost)
-	hasLog := u.offer.Oldest <= position && !isCutOff
+	hasLog := u.offer.Oldest <= position && !f.isCutOff(u)
 	switch {
 	case !u.routed(f.now) && u.offer.Route.Forked != "":
 		return useless // its last entries may be ones that a promotion gave up
@@ -71,10 +70,16 @@ func (f *Follower) useOf(u *upstream) use {
 	case position < f.rules.Floor:
 		return forSnapshot
 	case u.offer.Route.Seeking && f.config.Self.Role == status.Relay: // a resync would cost it its history
-	case position < u.offer.Route.Lost && f.now-u.lostAt >= lostAfter:
+	case position < u.offer.Route.Lost && f.now-u.lostAt >= lostAfter && len(f.awaitedKeepers(u)) == 0:
 		return forSnapshot
 	}
 	return forRequests // the log exists, and the upstream is filling it in
+}
+
+// isCutOff reports whether the node can take its next entry neither from a relay nor from the voters of u's route.
+func (f *Follower) isCutOff(u *upstream) bool {
+	position := f.position()
+	return f.uncheckable != nil && *f.uncheckable == position && position < max(f.rules.Floor, u.offer.Route.Lost)
 }
 
 // wayUp returns the parent if it reaches the leader.

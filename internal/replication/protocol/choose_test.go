@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +15,9 @@ import (
 
 // idleHost stays at one position, and notes the jobs that it is given.
 type idleHost struct {
-	head reflog.Head
-	jobs []Job
+	head      reflog.Head
+	jobs      []Job
+	isArchive bool
 }
 
 func (h *idleHost) Head() reflog.Head                        { return h.head }
@@ -29,6 +32,7 @@ func (*idleHost) Send(string, Up)                            {}
 func (h *idleHost) Start(job Job)                            { h.jobs = append(h.jobs, job) }
 func (*idleHost) Describe(*status.Node)                      {}
 func (*idleHost) Needed() reflog.Position                    { return 0 }
+func (h *idleHost) IsArchive() bool                          { return h.isArchive }
 func (*idleHost) Stored() reflog.Position                    { return 0 }
 func (*idleHost) Copied() uint64                             { return 0 }
 
@@ -148,6 +152,51 @@ func TestANodeResyncsOnceNoVoterCanGetTheLogThatItNeeds(t *testing.T) {
 				}
 			}
 			require.Equal(t, c.resyncs, host.jobs[len(host.jobs)-1].Kind == Snapshot)
+		})
+	}
+}
+
+func TestAnArchiveIsNotResyncedWithinItsHoldWhileARelayMayHaveTheLog(t *testing.T) {
+	const position, oldest, head = 50, 100, 200
+	for name, c := range map[string]struct {
+		keeper         string
+		floor          reflog.Position
+		seenOnce       *Offer // of the keeper
+		isPlain, waits bool
+	}{
+		"the relay is out of reach":        {keeper: "keeper", waits: true},
+		"the relay was seen with the log":  {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: head}}, waits: true},
+		"the relay was seen without it":    {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: head}, Oldest: oldest}},
+		"the relay waits for the same log": {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: position}}},
+		"no other relay is left":           {keeper: "archive"},
+		"the hold has ended":               {keeper: "keeper", floor: position + 1},
+		"a plain relay":                    {keeper: "keeper", isPlain: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := &idleHost{isArchive: !c.isPlain}
+			host.head.Position = position
+			f := NewFollower(0, Config{
+				Self:     status.Self{Name: "archive", Role: status.Relay},
+				Settings: Settings{Upstreams: []string{"primary", "keeper"}, MaxStaleness: time.Minute},
+			}, host)
+			f.Connected(0, "primary", "primary")
+			if c.seenOnce != nil {
+				c.seenOnce.Sequence = 1
+				f.Connected(0, "keeper", "keeper")
+				f.Offered(0, "keeper", *c.seenOnce)
+				f.Disconnected(0, "keeper", status.Problem{})
+			}
+			route := Route{
+				Path: []string{"primary"}, Rules: Rules{Version: 1, Floor: c.floor}, Lost: oldest, Keepers: []Distributor{{Name: c.keeper}},
+			}
+			for now := time.Duration(0); now < 4*lostAfter; now += HeartbeatInterval {
+				f.Offered(now, "primary", Offer{Sequence: 1 + uint64(now), Head: reflog.Mark{Position: head}, Oldest: oldest, Route: route})
+				if now == 0 {
+					f.Finished(now, host.jobs[0], 1, nil)
+				}
+			}
+			require.Equal(t, !c.waits, host.jobs[len(host.jobs)-1].Kind == Snapshot)
+			require.Equal(t, c.waits, strings.Contains(fmt.Sprint(f.Problems(4*lostAfter)), "may be on keeper"))
 		})
 	}
 }

@@ -61,7 +61,7 @@ func (f *Follower) State(now time.Duration) status.State {
 // Problems lists what an operator should know. A problem keeps the same text while it lasts.
 func (f *Follower) Problems(now time.Duration) []status.Problem {
 	var problems []status.Problem
-	for _, problem := range []*status.Problem{f.outlived, f.refusal} {
+	for _, problem := range []*status.Problem{f.outlived, f.refusal, f.keepersProblem()} {
 		if problem != nil {
 			problems = append(problems, *problem)
 		}
