@@ -17,3 +17,5 @@ write. The plan lists the refs that have one, and says why it cannot tell.
 **Cost.** Such a plan may list refs that have nothing of that user. Its steps are the same.
 
 **Weighed.** A refusal would last for as long as the commit is lacking, which may be for good.
+
+The bound at the promotion [was later dropped.](undo-by-misses-pushed-squash-after-promotion.md)

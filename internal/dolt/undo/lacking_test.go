@@ -112,16 +112,17 @@ func TestAnUndoOfOneUserListsWhatMayBeACopyOfACommitThatAPromotionGaveUp(t *test
 		})
 		return made
 	}
+	write("ada", "earlier")
 	bots := write("bot", "bots")
 	write("ada", "main")
 	remotetest.Point(t, login{node, "ada"}, "atlas", "refs/heads/bots", chunk.Addr{})
 	_, last := remotetest.Refs(t, node, "atlas")
-	write("ada", "later")
+	write("ada", "pushed-later")
 
 	plan, err := Run(t.Context(), promoted{node, bots.Addr, last + 1}, reflog.Author{}, botsChanges)
 	require.NoError(t, err)
-	require.Len(t, plan.Left, 1)
-	require.Equal(t, "refs/heads/main", plan.Left[0].Ref)
+	require.Len(t, plan.Left, 2)
+	require.ElementsMatch(t, []string{"refs/heads/main", "refs/heads/pushed-later"}, []string{plan.Left[0].Ref, plan.Left[1].Ref})
 }
 
 func TestAnUndoOfOneUserListsALaterSquashOfACopyOfACommitThatAPromotionGaveUp(t *testing.T) {

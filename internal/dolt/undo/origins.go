@@ -41,7 +41,6 @@ type origins struct {
 type arrival struct {
 	ref      string
 	from, to chunk.Addr
-	position reflog.Position
 	// undone says that it is one of the user's that are taken back.
 	undone bool
 }
@@ -58,7 +57,7 @@ func (o *origins) note(c reflog.Change, in reflog.Event, undone bool) {
 		o.before[c.Ref.Name], o.seen[c.Old] = c.Old, true
 	}
 	if c.Kind != reflog.Delete {
-		o.arrivals = append(o.arrivals, arrival{c.Ref.Name, c.Old, c.New, in.Position, undone})
+		o.arrivals = append(o.arrivals, arrival{c.Ref.Name, c.Old, c.New, undone})
 	}
 }
 
@@ -158,12 +157,12 @@ func (t tracing) isOld(ctx context.Context, c *commit.Commit) (bool, error) {
 }
 
 // judge counts a new commit if it is the user's, or a copy of one. What may be the copy of a commit that is lacking
-// stands in for that, since later copies can only come from it.
+// stands in for that. It may come long after the promotion, from a clone.
 func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
 	isPlainWrite := c.Message == commit.UnnamedMessage && c.Author.Name == c.Committer.Name &&
 		slices.Equal(c.Parents, []chunk.Addr{a.from})
 	mayBeCopy := !a.undone && len(c.Parents) == 1 && !isPlainWrite
-	counts := a.undone || mayBeCopy && t.lacksOne && a.position < t.view.Head().Epoch.Start
+	counts := a.undone || mayBeCopy && t.lacksOne
 	if counts && len(c.Parents) > 0 || mayBeCopy && len(t.firsts) > 0 {
 		parent, err := commit.Load(ctx, t.view, c.Parents[0])
 		if err != nil {
