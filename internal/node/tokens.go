@@ -192,10 +192,13 @@ func (i *instance) listTokens(r *http.Request) ([]decision.Token, error) {
 	return valid, err
 }
 
-// isOnlyMember is false for a voter that was removed from a group of two.
-func (i *instance) isOnlyMember() bool {
-	members := i.group.Voters()
-	return len(members) == 1 && members[0].Name == i.Config().Name
+// hasLeft is true only if the group confirms it. A node that is catching up may know a token sooner than its primary.
+func (i *instance) hasLeft(ctx context.Context, name string) bool {
+	if i.isVoter(name) {
+		return false
+	}
+	_, err := i.group.Prove(ctx)
+	return err == nil && !i.isVoter(name)
 }
 
 func (i *instance) isVoter(name string) bool {
@@ -213,16 +216,16 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 	namesakes := i.savedNamesakes()
 	for saved := maps.Clone(namesakes); parallel.Sleep(ctx, orphanInterval); {
 		edit, wasShutOut := decision.Edit{Joined: true}, i.users.WatchShutOut()
-		tokens, isAlone := i.group.Decided().Tokens, i.isOnlyMember()
+		tokens := i.group.Decided().Tokens
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
 		for id, token := range tokens {
 			own := token.Node == i.Config().Name
 			if token.Node != "" && !own && namesakes[id] == 0 && i.makerMayStill(token) {
 				namesakes[id] = i.namesake(token)
 			}
-			// No other voter could know better than a lone one, and a later voter of that primary's name must not revive the token.
-			isJudge := own || isAlone && token.Node != ""
-			if isJudge && !i.makerMayStill(token) || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
+			// What this node calls ended must end everywhere: nobody revokes it, and a later voter of that primary's name would revive it.
+			hasEnded := token.Node != "" && !i.makerMayStill(token) && (own || i.hasLeft(ctx, token.Node))
+			if hasEnded || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
 				edit.EndTokens = append(edit.EndTokens, id)
 			}
 		}

@@ -198,17 +198,46 @@ func TestAServedBackupLetsItsUsersInAndFollowsTheUsersFile(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) { assert.ErrorContains(c, logIn("auditor"), "1045") })
 }
 
+// separateUsers restarts a node with a copy of the users file.
+func separateUsers(t *testing.T, c *localcluster.Cluster, n *localcluster.Node) {
+	cfg, err := config.Load(n.Config)
+	require.NoError(t, err)
+	text, err := os.ReadFile(cfg.Users)
+	own := filepath.Join(t.TempDir(), "users.toml")
+	require.NoError(t, errors.Join(err, os.WriteFile(own, text, 0o600), n.Stop(),
+		n.Edit(func(n *config.Node) error { n.Users = own; return nil })))
+	start(t, c, n)
+}
+
+func TestAVoterOfARemovedPrimarysNameRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	staying, removed := c.Node("primary-1"), c.Node("primary-3")
+	separateUsers(t, c, removed)
+	addOps := func(n *localcluster.Node) {
+		editOwnUsers(t, n, userPassword, "add", "ops", "--role", "admin") // with a salt of its own
+		eventually(t, func(c *assert.CollectT) { assert.NoError(c, connectAs(t, "ops", n, "").Ping()) })
+	}
+	addOps(removed)
+	token := tokenOf(t, removed, "--user", "ops", "--password", userPassword)
+	makeLead(t, staying)
+	exits(t, 0, "voter", "remove", "--node", staying.HTTP, removed.Name)
+	require.NoError(t, removed.Stop())
+	eventually(t, func(c *assert.CollectT) {
+		joined := runWith(t, "", "join", "--no-serve", "--dir", t.TempDir(), token.Token, "--primary", staying.HTTP)
+		assert.Contains(c, joined.stderr, "or with the restore of a backup", "the log still has the token")
+	})
+
+	addOps(staying)
+	exits(t, 0, "voter", "add", "--node", staying.HTTP, removed.Name, removed.Peer)
+	assert.Contains(t, tryJoin(t, 1, token.Token, "--primary", staying.HTTP), "has ended")
+}
+
 func TestARemovedVoterEndsNoTokenOfTheOneThatStays(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(2, 0, 0))
 	staying, removed := c.Node("primary-1"), c.Node("primary-2")
-	cfg, err := config.Load(removed.Config)
-	require.NoError(t, err)
-	text, err := os.ReadFile(cfg.Users)
-	own := filepath.Join(t.TempDir(), "users.toml")
-	require.NoError(t, errors.Join(err, os.WriteFile(own, text, 0o600), removed.Stop(),
-		removed.Edit(func(n *config.Node) error { n.Users = own; return nil })))
-	start(t, c, removed)
+	separateUsers(t, c, removed)
 	editOwnUsers(t, staying, userPassword, "add", "ops", "--role", "admin")
 	eventually(t, func(c *assert.CollectT) { assert.NoError(c, connectAs(t, "ops", staying, "").Ping()) })
 	token := tokenOf(t, staying, "--user", "ops", "--password", userPassword)
