@@ -100,6 +100,18 @@ func TestATableThatBothSidesRenamedIsStillOneAfterARevertedRebuild(t *testing.T)
 	}
 }
 
+func TestARevertBringsBackAColumnThatWasDroppedAfterARebuild(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, amend := range []string{"DO 1", "CALL dolt_commit('--amend', '-m', 'back')"} {
+		forked{
+			one: steps("CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old",
+				"ALTER TABLE t RENAME COLUMN b TO x", "ALTER TABLE t DROP x", "CALL dolt_revert('HEAD~6..HEAD')", amend,
+				"ALTER TABLE t RENAME COLUMN b TO c"),
+			other: steps("INSERT INTO t VALUES (3, 50, 60)"), rows: "1,10,20; 2,30,40; 3,50,60",
+		}.checkByEachRoute(t, server, pairs...)
+	}
+}
+
 func TestATableThatBothSidesRenamedMergesAgainstWhatItWas(t *testing.T) {
 	server := compattest.Ours(t)
 	const draft = "CREATE TABLE draft (id INT PRIMARY KEY, lanes INT)"

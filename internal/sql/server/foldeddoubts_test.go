@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -286,4 +287,38 @@ func TestANewRowLosesNoValueToAColumnThatAnUnmarkedCommitMayHaveCopied(t *testin
 	c := squashedByDolt(t, fillW, "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = w", dropW, "ALTER TABLE t RENAME COLUMN tmp TO w")
 	c.must("CALL dolt_branch('added', 'main~')", "INSERT INTO `db/added`.t VALUES (3, 30, 300)", "ALTER TABLE t RENAME COLUMN w TO x")
 	assert.Contains(t, c.ask("CALL dolt_merge('added')"), "may have put another in its place")
+}
+
+func TestAnUnmarkedRevertOfARebuildGivesColumnsTheirFirstTagsBack(t *testing.T) {
+	rebuild := []string{"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old"}
+	for _, last := range []string{dropW, "ALTER TABLE t RENAME COLUMN w TO x"} {
+		c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, forked}, rebuild, []string{last})...)
+		c.must("CALL dolt_merge('edit')")
+		c.expect("SELECT w FROM t", "1; 5")
+	}
+	c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, dropW, addW, forked}, rebuild, []string{dropW})...)
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "brought back an earlier one")
+}
+
+// mergeNewRowAcross runs statements that rename w to x and lose it, restores it by an unmarked commit, and merges an older new row.
+func mergeNewRowAcross(t *testing.T, message string, statements ...string) string {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", "ALTER TABLE t RENAME COLUMN w TO x", restored, "ALTER TABLE t DROP x")
+	c.must(statements...)
+	commitUnmarked(t, node, message)
+	return c.ask("CALL dolt_merge('edit')") + "; x is " + c.ask("SELECT x FROM t WHERE id = 3")
+}
+
+func TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert(t *testing.T) {
+	const message, undo = `Revert "Revert \"last\""`, "CALL dolt_revert('HEAD')"
+	assert.Contains(t, mergeNewRowAcross(t, message, "DELETE FROM t", undo), "x is 300")
+	assert.Contains(t, mergeNewRowAcross(t, message, addW, undo), "may have put another in its place")
+}
+
+func TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended(t *testing.T) {
+	answer := mergeNewRowAcross(t, "a better message")
+	knownbug.Open(t, "unmarked-revert-tells-too-little", "x is NULL", func(t require.TestingT) {
+		assert.Regexp(t, "merge refused|x is 300", answer)
+	})
 }

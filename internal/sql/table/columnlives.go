@@ -138,7 +138,7 @@ func passesTag(old, later *layout.Layout) bool {
 // recreate is become for a table that was made anew.
 func (l *columnLives) recreate(later *contents, keepsTags bool, time int, leg Leg) {
 	sources := pairColumns(l.table.layout, later.layout, !keepsTags, leg.Origins)
-	l.become(later, sources, time, leg)
+	l.become(later, l.withFirstTags(sources, later, leg), time, leg)
 	l.justFilled = later.count > 0
 	for i := range l.buried {
 		if b := &l.buried[i]; b.droppedAt == time {
@@ -216,18 +216,26 @@ func (l *columnLives) revived(column *layout.Column, later *contents, isAdded bo
 		return -1
 	}
 	candidates := l.buriedWith(column.Tag)
-	for _, o := range slices.Backward(leg.Origins) {
-		if o.bringsBack(column) {
-			if passed, err := strconv.Atoi(o.Text); err == nil && 0 <= passed && passed < len(candidates) {
-				return candidates[passed]
-			}
-			return -1
+	text, _ := leg.says(DroppedWithTag, column)
+	if tag, err := strconv.ParseUint(text, 10, 64); err == nil {
+		candidates = l.buriedWith(tag)
+	}
+	if text, found := leg.says(BroughtBack, column); found {
+		if passed, err := strconv.Atoi(text); err == nil && 0 <= passed && passed < len(candidates) {
+			return candidates[passed]
 		}
+		return -1
+	}
+	if candidates == nil && !leg.TellsAll {
+		candidates = l.buriedOnceWith(column.Tag)
 	}
 	for _, at := range candidates {
 		if b := &l.buried[at]; b.undone != leg.Undoes && (isAdded || !b.lookalike && sameContents(b.before, later)) {
 			return at
 		}
+	}
+	if isAdded && !leg.TellsAll && len(candidates) > 0 {
+		return candidates[0] // the message of a range is only that of its last commit, which may be a revert
 	}
 	return -1
 }
@@ -235,12 +243,24 @@ func (l *columnLives) revived(column *layout.Column, later *contents, isAdded bo
 // buriedWith lists those that had a tag when they were dropped, the latest first.
 func (l *columnLives) buriedWith(tag uint64) (found []int) {
 	for at, b := range slices.Backward(l.buried) {
-		if b.before.layout.Columns[b.position].Tag == tag {
+		if b.lastTag() == tag {
 			found = append(found, at)
 		}
 	}
 	return found
 }
+
+// buriedOnceWith also lists those that began with the tag, and lost it when their table was made anew.
+func (l *columnLives) buriedOnceWith(tag uint64) (found []int) {
+	for at, b := range slices.Backward(l.buried) {
+		if b.lastTag() == tag || b.tag == tag {
+			found = append(found, at)
+		}
+	}
+	return found
+}
+
+func (b *buriedColumn) lastTag() uint64 { return b.before.layout.Columns[b.position].Tag }
 
 // rename makes a column count as a dropped one whose name it takes, if the two stood side by side. A revert only gives
 // it back its own.

@@ -286,10 +286,10 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 		unsure = byTags == recreated
 	}
 	for _, l := range a.own {
+		if err := d.doubtRevivals(ctx, l, a.table, leg); err != nil {
+			return err
+		}
 		if l.unsure = l.unsure || unsure; !recreated {
-			if err := d.doubtRevivals(ctx, l, a.table, leg); err != nil {
-				return err
-			}
 			sources := pairColumns(old.layout, a.table.layout, false, leg.Origins)
 			l.become(a.table, l.withFirstTags(sources, a.table, leg), d.time, leg)
 			continue

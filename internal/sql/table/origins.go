@@ -36,14 +36,22 @@ const (
 	Began
 	// BroughtBack says which dropped column a revert has restored: Text counts the later ones that had its tag.
 	BroughtBack
+	// DroppedWithTag goes with BroughtBack if the column had another tag when it was dropped, which is in Text.
+	DroppedWithTag
 	// MayBeAddedAgain says that one commit of Dolt's has left the signs of that. It is no part of a Leg.
 	MayBeAddedAgain
 	// bornElsewhere has the life of a new column. It is not stored.
 	bornElsewhere
 )
 
-func (o Origin) bringsBack(column *layout.Column) bool {
-	return o.Kind == BroughtBack && strings.EqualFold(o.Column, column.Name)
+// says gives the Text of a leg's last origin of some kind about a column.
+func (l Leg) says(kind OriginKind, column *layout.Column) (text string, found bool) {
+	for _, o := range slices.Backward(l.Origins) {
+		if o.Kind == kind && strings.EqualFold(o.Column, column.Name) {
+			return o.Text, true
+		}
+	}
+	return "", false
 }
 
 // originsOf ignores letter case, since earlier releases named tables in lower case.

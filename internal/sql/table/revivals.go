@@ -30,7 +30,7 @@ func (t *broughtTable) revivals(ctx *sql.Context, store Store, revert *Revert) (
 	if err != nil || is == nil {
 		return nil, err
 	}
-	leg := Leg{Step: Step{IsRevert: true}, Undoes: revert.Undoes}
+	leg := Leg{Step: Step{IsRevert: true}, Undoes: revert.Undoes, TellsAll: true}
 	isWhole := t.ours.contents == nil
 	assumed := pairColumns(is.table.layout, t.layout, isWhole && !is.returnsWithTags(t.contents, leg), nil)
 	for _, theirs := range restored {
@@ -50,10 +50,16 @@ func (t *broughtTable) revivals(ctx *sql.Context, store Store, revert *Revert) (
 		default:
 			say(AddedAgain, "")
 		}
-		candidates := is.buriedWith(column.Tag)
-		passed := slices.IndexFunc(candidates, func(at int) bool { return isIt(is.buried[at].columnLife) })
-		if passed >= 0 && (t.takesPlaceOfCopy(theirs) || candidates[passed] != is.revived(column, t.contents, true, leg)) {
-			say(BroughtBack, strconv.Itoa(passed))
+		dropped := slices.IndexFunc(is.buried, func(b buriedColumn) bool { return isIt(b.columnLife) })
+		if dropped < 0 {
+			continue
+		}
+		tag := is.buried[dropped].lastTag()
+		if tag != column.Tag || t.takesPlaceOfCopy(theirs) || dropped != is.revived(column, t.contents, true, leg) {
+			say(BroughtBack, strconv.Itoa(slices.Index(is.buriedWith(tag), dropped)))
+		}
+		if tag != column.Tag {
+			say(DroppedWithTag, strconv.FormatUint(tag, 10))
 		}
 	}
 	return origins, nil

@@ -18,7 +18,7 @@ func (d *descent) doubtRevivals(ctx *sql.Context, l *tableLife, later *contents,
 	}
 	for i := range later.layout.Columns {
 		column := &later.layout.Columns[i]
-		isTold := slices.ContainsFunc(leg.Origins, func(o Origin) bool { return o.bringsBack(column) })
+		_, isTold := leg.says(BroughtBack, column)
 		if isTold || column.Generated || l.table.layout.ColumnByTag(column.Tag) >= 0 {
 			continue
 		}
@@ -32,8 +32,12 @@ func (d *descent) doubtRevivals(ctx *sql.Context, l *tableLife, later *contents,
 		}
 		if err != nil {
 			return err
-		} else if !isSure {
-			l.buried[at].mayBeAnother = true
+		} else if isSure {
+			continue
+		}
+		l.buried[at].mayBeAnother = true
+		for _, other := range l.buriedOnceWith(column.Tag) {
+			l.buried[other].mayBeRenamed = true
 		}
 	}
 	return nil
@@ -41,7 +45,7 @@ func (d *descent) doubtRevivals(ctx *sql.Context, l *tableLife, later *contents,
 
 // droppedOnlyOne reports whether a table had lost no second column with a tag before a leg.
 func (d *descent) droppedOnlyOne(ctx *sql.Context, l *tableLife, tag uint64, leg Leg) (bool, error) {
-	if len(l.buriedWith(tag)) > 1 {
+	if len(l.buriedOnceWith(tag)) > 1 {
 		return false, nil
 	}
 	way, err := leg.Past(ctx)
@@ -52,7 +56,7 @@ func (d *descent) droppedOnlyOne(ctx *sql.Context, l *tableLife, tag uint64, leg
 	if err != nil {
 		return false, err
 	}
-	return !slices.ContainsFunc(past.tables[l.name], func(life *tableLife) bool { return len(life.buriedWith(tag)) > 1 }), nil
+	return !slices.ContainsFunc(past.tables[l.name], func(life *tableLife) bool { return len(life.buriedOnceWith(tag)) > 1 }), nil
 }
 
 // restoresValues reports whether a column has the values that a dropped one had, and any but its default.

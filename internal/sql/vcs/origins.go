@@ -30,6 +30,7 @@ var originLines = []originLine{
 	{table.MayBeAddedAgain, true, "Perhaps dropped and added again: column %q of table %q"},
 	{table.MayBeAddedAgain, false, "Perhaps dropped and added again: table %q"},
 	{table.BroughtBack, true, "Brought back: column %q of table %q from before %q others"},
+	{table.DroppedWithTag, true, "Brought back: column %q of table %q after it had the tag %q"},
 	{table.Began, true, "First default: column %q of table %q had %q"},
 }
 
@@ -128,7 +129,7 @@ func withoutOtherOrigins(message string, origins []table.Origin) string {
 	var kept strings.Builder
 	for line := range strings.Lines(message) {
 		if o := originsIn(line); o == nil || o[0].Kind == table.AddedAgain || o[0].Kind == table.BroughtBack ||
-			slices.Contains(origins, o[0]) {
+			o[0].Kind == table.DroppedWithTag || slices.Contains(origins, o[0]) {
 			kept.WriteString(line)
 		}
 	}
