@@ -7,6 +7,7 @@
 
 **How it showed.** A table was copied and swapped in, and 49fb151c squashed, picked or reverted that as one commit. A column was renamed before or after.
 An older branch's new row then merged with `NULL` in it. So it did if one commit had replaced the column by a copy, or had reloaded the table after an earlier rename.
+If the table was reloaded after such a commit, the merge could fail with an internal error.
 
 **Cause.** 49fb151c stored both commits as routine, so the merge leapt them, and paired the columns by name. And a column that gave way to a
 namesake with another tag counted as plainly dropped.

@@ -16,6 +16,9 @@
 | An earlier release reverted, as one range, a drop, an addition, and a write or the table's drop | open |
 | An earlier release squashed that commit of Dolt's with a later value, or amended it | open |
 
+A new row can also lose its value in a renamed column that such a revert has restored. That is mended if its range ends in a revert. It is open if the earlier
+release amended the revert, or if the range has both a rename and a reload.
+
 **Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
 
 **Fix.** In part. A merge compares the restored values with those of the column that was dropped last (`table/untoldrevivals.go`). If they differ, or are
@@ -36,8 +39,10 @@ The wrong ones that were read are those of the fourth row. The tables around suc
 reverts of 49fb151c.
 
 **Test.** In `internal/sql/server`, `TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond` and `TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes`,
-both seen to fail, and `TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit`. The expected failures are `TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn`,
-`TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond` and `TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit`.
+both seen to fail, as was `TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert`, and `TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit`.
+The expected failures are `TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn`,
+`TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond`, `TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit`,
+`TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended` and `TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload`.
 
 **Cost.** A merge across such a revert of a drop compares the table with its version before the drop, and may read 4,096 earlier landmarks. If the column was
 dropped twice and came back empty, an edit clashes even if the revert meant the later one. So it does if a range that 49fb151c reverted ends in an unmarked

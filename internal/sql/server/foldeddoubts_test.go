@@ -322,3 +322,25 @@ func TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended(t *testing.T
 		assert.Regexp(t, "merge refused|x is 300", answer)
 	})
 }
+
+func TestARowThatIsTakenBackAcrossARebuildWithAnotherColumnLosesNoValue(t *testing.T) {
+	c := squashedByDolt(t, fillW, "ALTER TABLE t RENAME COLUMN w TO x", "CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t",
+		"RENAME TABLE t TO old, fresh TO t", "DROP TABLE old")
+	c.must("CALL dolt_branch('release', 'main~')", "INSERT INTO t VALUES (3, 30, 300)")
+	for _, call := range []string{"`db/release`.dolt_cherry_pick('main')", "dolt_revert('HEAD~')"} {
+		assert.Contains(t, c.ask("CALL "+call), "may have put another in its place", call)
+	}
+	c.must("INSERT INTO t VALUES (4, 40, NULL)", "CALL `db/release`.dolt_cherry_pick('main')")
+}
+
+func TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(restored, "ALTER TABLE t RENAME COLUMN v TO x", "DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, x INT)",
+		"INSERT INTO t VALUES (1, 10), (2, 20)", forked, "INSERT INTO `db/edit`.t VALUES (3, 30)")
+	commitUnmarked(t, node, `Revert "all four"`)
+	answer := c.ask("CALL dolt_merge('edit')") + "; v is " + c.ask("SELECT v FROM t WHERE id = 3")
+	knownbug.Open(t, "unmarked-revert-tells-too-little", "v is NULL", func(t require.TestingT) {
+		assert.Regexp(t, "merge refused|v is 30", answer)
+	})
+}

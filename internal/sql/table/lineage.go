@@ -301,9 +301,14 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	k.replaced = pairBy(namesakes)
 	for j := range was.columns {
 		b := &was.columns[j]
+		mayBeItsOriginal := func(old buriedColumn) bool {
+			return old.mayBeRenamed && b.born && old.droppedAt == b.bornAt &&
+				slices.ContainsFunc(is.columns, func(s columnLife) bool { return overlap(&old.columnLife, &s) })
+		}
 		switch {
 		case slices.Contains(k.sources, j):
-		case slices.ContainsFunc(is.buried, func(s buriedColumn) bool { return s.mayBeRenamed && overlap(b, &s.columnLife) }),
+		case slices.ContainsFunc(was.buried, mayBeItsOriginal),
+			slices.ContainsFunc(is.buried, func(s buriedColumn) bool { return s.mayBeRenamed && overlap(b, &s.columnLife) }),
 			slices.ContainsFunc(is.columns, func(s columnLife) bool { return s.born && overlap(b, &s) || bothNew(b, &s) && bornAlike(b, &s) }):
 			k.doubtful = append(k.doubtful, doubtfulColumn{j, -1})
 		default:
