@@ -16,6 +16,6 @@ namesake with another tag counted as plainly dropped.
 in that, so a new row with a value in it clashes.
 
 **Test.** `TestANewRowKeepsItsValueAcrossARenameAndAnEarlierReleasesSquashOfARebuild` and `TestANewRowLosesNoValueToAColumnThatAnUnmarkedCommitMayHaveCopied` in
-`internal/sql/server`, both seen to fail. Of 756 merges of such histories, 51 lost a value before, and none does now.
+`internal/sql/server`, and `TestAReloadAfterAnEarlierReleasesSquashOfARebuildMerges`, all seen to fail. Of 756 merges of such histories, 51 lost a value before, and none does now.
 
 **Cost.** Such a merge reads all commits since its base. The new row clashes also if the namesake was dropped later.

@@ -12,9 +12,8 @@ had been renamed, the row merged with `NULL` in it.
 
 **Fix.** The revert names the last tag in a second line `Brought back:` (`table/revivals.go`). For an unmarked one, a merge also goes by the first tags.
 
-Random histories of renames, drops, rebuilds, reloads and reverts were compared with a model. Of 3,744 merges across those made here, none is wrong. Three clash where
-49fb151c merged: their revert of a rebuild both drops a column and restores another, which looks like a rename. Of 5,506 across those made by 49fb151c, 161 were
-wrong, and 36 [still are](unmarked-revert-tells-too-little.md). 60 clash where that release merged rightly.
+Random histories of renames, drops, rebuilds, reloads and reverts were compared with a model. Of 3,744 merges across those made here, none is wrong. Of 5,511 across those made by
+49fb151c, 161 were wrong, and 36 [still are](unmarked-revert-tells-too-little.md). Some [clash needlessly](reverted-rebuild-clashes-needlessly.md).
 
 **Test.** `TestARevertBringsBackAColumnThatWasDroppedAfterARebuild` in `internal/sql/compat`, and `TestAnUnmarkedRevertOfARebuildGivesColumnsTheirFirstTagsBack`
 in `internal/sql/server`, both seen to fail.

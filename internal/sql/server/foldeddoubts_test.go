@@ -344,3 +344,23 @@ func TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload(t *testing.T) 
 		assert.Regexp(t, "merge refused|v is 30", answer)
 	})
 }
+
+func TestAReloadAfterAnEarlierReleasesSquashOfARebuildMerges(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(forked, "INSERT INTO `db/edit`.t VALUES (3, 30)", restored, "USE `db/work`",
+		"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old", "USE db")
+	commitWork(t, node, "rebuild", true)
+	c.must("DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 10), (2, 20)", "CALL dolt_merge('edit')")
+	c.expect("SELECT v FROM t", "10; 20; 30")
+}
+
+func TestANewRowMergesAfterTheRevertOfAnAdditionADropAndARebuild(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must(addW, "ALTER TABLE t DROP v", forked, "INSERT INTO `db/edit`.t VALUES (3, 300)", "CREATE TABLE fresh LIKE t",
+		"INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old", "CALL dolt_revert('HEAD~6..HEAD')")
+	answer := c.ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "reverted-rebuild-clashes-needlessly", "may have put another in its place", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge successful")
+	})
+}
