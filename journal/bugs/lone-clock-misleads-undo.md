@@ -15,7 +15,7 @@ the only one.
 times in doubt are refused. A doubt lasts while the followers are silent, and [reaches back](first-write-escapes-clock-doubt.md) to
 what a fast clock dated before they spoke. For a slow clock, the leader records a ref that gives each unconfirmed entry of the epoch the margin that it lacks.
 A doubt also outlasts a restart. Within half a second the voter saves its followers' names and offset in the file `CLOCK-DOUBT`. The next process
-acts as if they had just said that again, unless the clock has been set to theirs in the same boot. So a start reads no log for it.
+acts as if they had just said that again, [until any tells its time,](resumed-doubt-outvotes-live-follower.md) unless the clock has been set to theirs in the same boot. So a start reads no log for it.
 What is left is a voter that has heard no other node since its clock went wrong, and one whose followers
 [have left or were forgotten.](gone-replicas-clock-doubt-never-ends.md)
 

@@ -46,8 +46,8 @@ func (s *Set) Doubt() Doubt {
 	return d
 }
 
-// Resume acts as if the followers had just said again what raised a doubt, unless the clock has since been set to theirs.
-// Only the same boot can show that: after another, a clock that was set looks like one that was not.
+// Resume acts as if the followers had just said again what raised a doubt, until any tells its time. It does nothing if the clock has
+// since been set to theirs. Only the same boot can show that: after another, a clock that was set looks like one that was not.
 func (s *Set) Resume(d Doubt) {
 	wall, uptime := s.source()
 	if agree(wall.Add(-uptime), d.Booted.Add(d.Offset)) {
@@ -56,4 +56,7 @@ func (s *Set) Resume(d Doubt) {
 	for _, name := range d.Followers {
 		s.NoteFollower(name, d.AreListed, wall.Add(d.Offset), Stamp{s.followers.run, uptime})
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.followers.areGuessed = len(d.Followers) > 0
 }

@@ -75,3 +75,26 @@ func TestARightClockIsNotDoubtedAfterARestart(t *testing.T) {
 		require.NoError(t, g.sets[0].Skew())
 	}
 }
+
+func TestAResumedDoubtOutvotesNoFollowerThatSpeaks(t *testing.T) {
+	for _, before := range []time.Duration{time.Hour, -time.Hour, time.Second, -time.Second} {
+		for _, after := range []time.Duration{time.Minute, -time.Minute} {
+			g := doubtingGroup(before, true)
+			g.report("silent-1", true, 0, 0, 0)
+			g.report("silent-2", true, 0, 0, 0)
+			saved := g.sets[0].Doubt()
+			g.skews[0] = after
+			g.restart(saved, false)
+			g.report("relay", true, 0, 0, 0)
+			reading := g.sets[0].Read()
+			require.WithinRange(t, g.now, reading.Earliest, reading.Latest, "%s off, and then %s", before, after)
+		}
+	}
+}
+
+func TestANewFollowersReportWithoutAStampEndsNoResumedDoubt(t *testing.T) {
+	g := doubtingGroup(time.Hour, true)
+	g.restart(g.sets[0].Doubt(), false)
+	g.sets[0].NoteFollower("new", true, g.now, Stamp{})
+	require.Error(t, g.sets[0].Skew())
+}

@@ -24,6 +24,8 @@ type followers struct {
 	run uint64
 	// listed has the followers of the topology. Those that joined by a token count only while there is none of those.
 	listed, joined map[string]bounds
+	// areGuessed says that those are all from Resume. They must not outvote a real one.
+	areGuessed bool
 	// confirmed is the clock that was surely nearest to the voter's, when that last had a majority. It is zero until then.
 	confirmed bounds
 	// doubt has the voter's clock and the middle of all, as of the last count. It is zero while they agree.
@@ -53,6 +55,14 @@ func (s *Set) NoteFollower(name string, isListed bool, wall time.Time, notBefore
 	f, known := &s.followers, s.followers.joined
 	if isListed {
 		known = f.listed
+	}
+	if f.areGuessed {
+		if own, _ := s.source(); notBefore.Run != f.run && wall.Sub(own) <= reflog.ClockTolerance {
+			return // it shows nothing
+		}
+		clear(f.listed)
+		clear(f.joined)
+		f.areGuessed = false
 	}
 	if notBefore.Run != f.run {
 		notBefore.Uptime = -100 * 365 * 24 * time.Hour
