@@ -10,7 +10,9 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 // withAnAbsentKeeper has promoted a replica that had collected a deleted import. Only the relay "keeper" has that, and is
@@ -92,11 +94,24 @@ func TestAnArchiveAsksTheRelaysForWhatAPromotedReplicaHasNoRoomFor(t *testing.T)
 }
 
 func TestAnArchiveThatMayNotDialTheRelaysGetsTheirHistoryThroughThePrimary(t *testing.T) {
-	r, imported, dropped := withAnAbsentKeeper(t, "0s", 120_000)
-	heir, archive := r.Node("heir"), r.Node("archive")
-	r.shrinkDisk(heir, 48)
-	require.NoError(t, r.Node("keeper").Start())
-	r.awaitStatus(archive, "has the import", func(s status.Node) bool { return s.DiskBytes > 20<<20 && len(s.Archive.Skipped) == 0 })
-	r.awaitPruned(dropped, heir)
-	r.awaitRows(imported, archive)
+	for name, isWalledIn := range map[string]bool{"discover is off": false, "a firewall is in the way": true} {
+		t.Run(name, func(t *testing.T) {
+			r, imported, dropped := withAnAbsentKeeper(t, "0s", 120_000)
+			heir, archive := r.Node("heir"), r.Node("archive")
+			if isWalledIn {
+				toHub := r.link(archive.Name, "hub")
+				wall, err := faultnet.ListenGateway(func(target string) *faultnet.Proxy {
+					return map[string]*faultnet.Proxy{toHub.Addr(): toHub}[target]
+				})
+				require.NoError(t, err)
+				archive.Env = append(archive.Env, peer.ProxyVariable+"="+wall.Addr())
+				require.NoError(t, errors.Join(archive.Stop(), archive.Set(config.Overrides{"discover": "true"}), archive.Start()))
+			}
+			r.shrinkDisk(heir, 48)
+			require.NoError(t, r.Node("keeper").Start())
+			r.awaitStatus(archive, "has the import", func(s status.Node) bool { return s.DiskBytes > 20<<20 && len(s.Archive.Skipped) == 0 })
+			r.awaitPruned(dropped, heir)
+			r.awaitRows(imported, archive)
+		})
+	}
 }

@@ -83,7 +83,7 @@ func (f *Follower) reclaim(ctx context.Context) {
 	}
 }
 
-var errKeeperUnlisted = errors.New("a relay that may have them is not among the upstreams, and discover is off")
+var errKeeperUnasked = errors.New("a relay that may have them does not answer, or may not be dialled")
 
 // reclaimProblem returns nil unless an archive needs its operator.
 func (f *Follower) reclaimProblem(err error) *status.Problem {
@@ -92,9 +92,9 @@ func (f *Follower) reclaimProblem(err error) *status.Problem {
 	case errors.Is(err, syscall.ENOSPC):
 		return &status.Problem{Kind: status.Disk, Detail: name +
 			" has no room for commits from before the promotion; give it more before its hold ends"}
-	case errors.Is(err, errKeeperUnlisted):
+	case errors.Is(err, errKeeperUnasked):
 		return &status.Problem{Kind: status.Incomplete, Detail: name + " lacks commits from before the promotion, and the primary has " +
-			"not got them from the other relays; start those, or restart it with discover = true, before its hold ends"}
+			"not got them from the other relays; start those, or let it dial them, which needs discover = true, before its hold ends"}
 	}
 	return nil
 }
@@ -110,13 +110,17 @@ func (f *Follower) reclaimFromKeepers(
 			failures = errors.Join(failures, fmt.Errorf("%s has yet to report", keeper.Name))
 		case !f.opts.Discover:
 			if !slices.Contains(sources, keeper.Address) {
-				failures = errors.Join(failures, errKeeperUnlisted)
+				failures = errors.Join(failures, errKeeperUnasked)
 			}
 		default:
-			failures = errors.Join(failures, f.transfer.Reclaim(ctx, []string{keeper.Address}, floor))
+			if err := f.transfer.Reclaim(ctx, []string{keeper.Address}, floor); errors.Is(err, syscall.ENOSPC) {
+				return err
+			} else if err != nil {
+				failures = errors.Join(failures, errKeeperUnasked, err)
+			}
 		}
 	}
-	if errors.Is(failures, errKeeperUnlisted) {
+	if errors.Is(failures, errKeeperUnasked) {
 		failures = errors.Join(failures, f.transfer.ReclaimThrough(ctx, sources, floor))
 	}
 	if lacked, err := f.store.LackedOfGivenUp(floor); err != nil || len(lacked) == 0 {

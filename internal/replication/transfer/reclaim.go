@@ -48,7 +48,7 @@ func (x *Exchange) Reclaim(ctx context.Context, addresses []string, floor reflog
 	return x.reclaim(ctx, addresses, maxHops, floor)
 }
 
-// ReclaimThrough is Reclaim for a node that may not dial the relays which have those commits. The nodes pass its requests up,
+// ReclaimThrough is Reclaim for a node that cannot dial the relays which have those commits. The nodes pass its requests up,
 // and a voter passes them on to its keepers. A keeper that fails looks like one that has nothing.
 func (x *Exchange) ReclaimThrough(ctx context.Context, addresses []string, floor reflog.Position) error {
 	return x.reclaim(ctx, addresses, 0, floor)
