@@ -87,7 +87,9 @@ func Survey(ctx context.Context, dir provision.Dir, addresses []string, logins .
 		}
 		for _, name := range names {
 			cfg, _ := config.Read(dir.Config(name)) // asking the node fails in the same way
-			survivors = append(survivors, Survivor{Name: name, role: cfg.Role, asked: cfg.HTTP()})
+			survivors = append(survivors, Survivor{
+				Name: cmp.Or(cfg.Name, name), role: cfg.Role, asked: cfg.HTTP(), unbounded: cfg.ServeWithoutProof,
+			})
 			targets = append(targets, dir.Config(name))
 		}
 	}

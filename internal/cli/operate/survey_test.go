@@ -8,14 +8,17 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
@@ -94,4 +97,17 @@ func TestAFollowerThatHasMovedDoesNotCountAsAskedAtItsOldAddress(t *testing.T) {
 	assert.Equal(t, []string{"moved at 192.0.2.9:7400"}, unnamed(nodes))
 	assert.Empty(t, unnamed(append(nodes, Survivor{Name: "moved"})), "it has answered")
 	assert.Empty(t, unnamed(append(nodes, Survivor{Name: "192.0.2.9:7400", Error: "connection refused"})))
+}
+
+func TestANodeThatIsDownHasTheNameInItsFile(t *testing.T) {
+	dir, cfg := provision.Dir(t.TempDir()), config.DefaultNode()
+	cfg.Name, cfg.Role, cfg.Upstreams, cfg.ServeWithoutProof = "web.abcd1234", status.Replica, []string{"127.0.0.1:1"}, true
+	cfg.Host, cfg.HTTPPort = "127.0.0.1", 1
+	require.NoError(t, os.Mkdir(filepath.Dir(dir.Config("web")), 0o700))
+	require.NoError(t, cfg.Write(dir.Config("web")))
+	survivors, err := Survey(t.Context(), dir, nil, httpapi.Login{})
+	require.NoError(t, err)
+	request := requestAmong(survivors)
+	assert.Equal(t, map[string]status.Role{cfg.Name: status.Replica}, request.Roles)
+	assert.Equal(t, []string{cfg.Name}, request.Unbounded)
 }
