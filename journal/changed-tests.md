@@ -776,3 +776,4 @@ A third such reading. No seed or limit was loosened, and all were as strict but 
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `TestARollingRestartBehindTheExampleBalancerLosesNoConnection` | Checks every 1 s and a notice of 10 s, [not 200 ms and 2 s](bugs/balancer-test-drops-busy-node.md) | The ratio and the assertions are the same |
+| The planted bug "ignore a protection" | It is planted [in both layers](bugs/planted-protection-is-caught-by-chance.md) | It asks what it did before the second layer came. The storm is unchanged |
