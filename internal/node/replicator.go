@@ -121,7 +121,7 @@ func (i *instance) assembleFollower(
 	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg, false), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
 		Cache: cache, Format: serial.Format{}, Place: place, DirBirth: disk.Birth(cfg.Data), Fallbacks: fallbacks,
-		Logger: i.logger, Describe: i.describe,
+		Dir: cfg.Data, DamagedDir: filepath.Join(cfg.Data, keptName), Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower
 	keeper := newKeeper(follower.Keep, func(err error) {

@@ -88,6 +88,24 @@ func TestADamagedFollowerDropsWhatItHasCopiedAgain(t *testing.T) {
 	})
 }
 
+func TestADamagedFollowerBorrowsAnUpstreamToCopyAfresh(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 0)
+	topology.Nodes = append(topology.Nodes, config.Member{Name: "leaf", Role: status.Replica, Upstreams: []string{"relay-1"}})
+	c := localtest.Up(t, topology)
+	primary, leaf := c.Node("primary-1"), c.Node("leaf")
+	addPlaces(t, primary, 1, 1)
+	awaitPlaces(t, "1", leaf)
+	eventually(t, func(c *assert.CollectT) { assert.FileExists(c, filepath.Join(leaf.Data, "DISTRIBUTORS")) })
+	c.Node("relay-1").Kill()
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", leaf)
+	require.NoError(t, leaf.Stop())
+	spoilText(t, filepath.Join(leaf.Data, "MANIFEST"), "Cluster")
+	start(t, c, leaf)
+	awaitPlaces(t, "1,2", leaf)
+}
+
 func TestADirectoryWithoutAStoreIsNoBackup(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 0, 0))

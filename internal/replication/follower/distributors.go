@@ -1,13 +1,18 @@
 package follower
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -21,11 +26,19 @@ const (
 	// noteUpstreams has the upstreams that the node listed then, and noteSaver who and where it was.
 	noteUpstreams = "follower.upstreams"
 	noteSaver     = "follower.name"
+	// spareFile in the data directory has the list again, sealed, since damage to the store takes its notes too.
+	spareFile = "DISTRIBUTORS"
 )
 
 // saver differs for a plain copy of the node's files, and for a snapshot of its disk that runs at another address.
 func (opts Options) saver() string {
 	return fmt.Sprint(opts.Self.Name, " ", opts.Self.Peer, " ", opts.DirBirth.UnixMicro())
+}
+
+// sealed puts a digest before a list, which fits no other saver and no damaged list.
+func (opts Options) sealed(list []byte) []byte {
+	digest := sha256.Sum256(append([]byte(opts.saver()), list...))
+	return append(digest[:], list...)
 }
 
 // knownDistributors reads the saved list. It returns nil if the note is unreadable, and the next list then replaces it.
@@ -54,6 +67,19 @@ func knownDistributors(opts Options) (distributors []protocol.Distributor) {
 	return distributors
 }
 
+// distributorsBeforeDamage is for a node that copies afresh. It takes only a list that this very node has saved.
+func distributorsBeforeDamage(opts Options) (distributors []protocol.Distributor) {
+	if opts.DamagedDir == "" {
+		return nil
+	}
+	content, _ := os.ReadFile(filepath.Join(opts.DamagedDir, spareFile)) // usually there is none
+	list := content[min(len(content), sha256.Size):]
+	if !bytes.Equal(content, opts.sealed(list)) || cbor.Unmarshal(list, &distributors) != nil {
+		return nil
+	}
+	return distributors
+}
+
 // saveDistributors updates the notes whenever a route to the leader makes them differ.
 func (f *Follower) saveDistributors(ctx context.Context) {
 	var noted []protocol.Distributor
@@ -77,7 +103,11 @@ func (f *Follower) writeDistributors(ctx context.Context, distributors []protoco
 	if err = errors.Join(listErr, err); err != nil {
 		return err
 	}
-	return f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{
+	err = f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{
 		noteDistributors: list, noteUpstreams: listed, noteSaver: []byte(f.opts.saver()),
 	}})
+	if err == nil && f.opts.Dir != "" {
+		_ = atomicfile.Write(filepath.Join(f.opts.Dir, spareFile), f.opts.sealed(list), 0o644) // without it, the listed upstreams must do
+	}
+	return err
 }

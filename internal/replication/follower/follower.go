@@ -45,6 +45,8 @@ type Options struct {
 	Place string
 	// DirBirth is when that directory was made, if its filesystem knows.
 	DirBirth time.Time
+	// Dir is that directory, and DamagedDir is where its files are while the node copies afresh. Both may be empty.
+	Dir, DamagedDir string
 	// Fallbacks may be borrowed until the node has learnt the cluster's list of distributors.
 	Fallbacks []protocol.Distributor
 	Logger    *slog.Logger
@@ -137,6 +139,9 @@ func NewFollower(opts Options) *Follower {
 	}
 	_, _ = cryptorand.Read(config.Secret[:]) // it never fails
 	if config.Distributors = knownDistributors(opts); len(config.Distributors) == 0 {
+		config.Distributors = distributorsBeforeDamage(opts)
+	}
+	if len(config.Distributors) == 0 {
 		config.Distributors = opts.Fallbacks
 	}
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
