@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
@@ -188,6 +189,13 @@ func (n *Node) withOptions(
 			return err
 		}
 		return ctx.Err()
+	}
+	options.FetchOld = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
+		err := exchange.WithinRoomForHistory(ctx, func(ctx context.Context) error { return options.Fetch(ctx, roots, atHand) })
+		if errors.Is(err, transfer.ErrNoRoomForHistory) || errors.Is(err, syscall.ENOSPC) {
+			return ctx.Err()
+		}
+		return err
 	}
 	options.FetchLog = func(ctx context.Context, floor reflog.Position) { exchange.SalvageLog(ctx, request.Sources, floor) }
 	return use(options)

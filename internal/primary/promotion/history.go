@@ -108,8 +108,8 @@ func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ e
 				}
 				tried[target] = true
 				buildsOnGone := target == c.New && c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old)
-				if isOnNoRelay && !buildsOnGone && opts.Fetch != nil && time.Since(began) < bridgePatience {
-					if err := opts.Fetch(ctx, []chunk.Addr{target}, nil); err != nil {
+				if isOnNoRelay && !buildsOnGone && opts.FetchOld != nil && time.Since(began) < bridgePatience {
+					if err := opts.FetchOld(ctx, []chunk.Addr{target}, nil); err != nil {
 						return nil, err
 					}
 				}

@@ -101,6 +101,8 @@ type Options struct {
 	Admit []string
 	// Fetch, unless it is nil, is asked for what the node shows and lacks.
 	Fetch Fetch
+	// FetchOld is set with it, and is for commits that no ref needs. It passes over those for which there is too little room.
+	FetchOld Fetch
 	// FetchLog, unless it is nil, extends the log back towards a floor, as far as other nodes give it before ctx ends.
 	FetchLog func(ctx context.Context, floor reflog.Position)
 	// Shown has the last entries of other nodes.
@@ -190,7 +192,7 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 func gather(ctx context.Context, opts Options, t machine.Tail) error {
 	s := &salvage{store: opts.Store, format: opts.Format}
 	if opts.Store.HasGap() {
-		if err := s.fill(ctx, opts.Fetch); err != nil {
+		if err := s.fill(ctx, opts.Fetch, opts.FetchOld); err != nil {
 			return err
 		}
 	}

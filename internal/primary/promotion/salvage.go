@@ -87,14 +87,17 @@ func (s *salvage) incomplete() (refs []reflog.LiveRef) {
 	return refs
 }
 
-// fill fetches every missing commit that some survivor can give.
-func (s *salvage) fill(ctx context.Context, fetch Fetch) error {
+// fill fetches every missing commit that some survivor can give. While a ref is incomplete, any may be the one that it goes back to.
+func (s *salvage) fill(ctx context.Context, fetch, fetchOld Fetch) error {
 	var targets []chunk.Addr
 	for _, live := range s.incomplete() {
 		targets = append(targets, live.Target)
 	}
 	if err := fetch(ctx, targets, nil); err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(targets, s.lacks) {
+		fetch = fetchOld
 	}
 	// One lost commit fails that as a whole, so the rest is asked for one by one, the oldest first.
 	tried := map[chunk.Addr]bool{}

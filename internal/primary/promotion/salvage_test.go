@@ -1,6 +1,9 @@
 package promotion
 
 import (
+	"context"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,15 +13,16 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// replicaWithShortLog has moved a branch three times. It has only the first target, and only the last entry.
-func replicaWithShortLog(t *testing.T) (_ *store.Store, first chunk.Addr) {
+// newReplica also returns what moves its branch. Without chunks, that leaves a gap.
+func newReplica(t *testing.T) (_ *store.Store, point func(chunk.Addr, []chunk.Chunk)) {
 	st, err := store.Open(store.Options{Dir: "data", FS: disktest.Memory(), Format: chunktest.Format{}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, st.Close()) })
-	point := func(target chunk.Addr, chunks []chunk.Chunk) {
+	return st, func(target chunk.Addr, chunks []chunk.Chunk) {
 		view := st.View()
 		defer view.Release()
 		state, err := view.Ref(reflog.Ref{Database: "db", Name: "refs/heads/main"})
@@ -30,13 +34,18 @@ func replicaWithShortLog(t *testing.T) (_ *store.Store, first chunk.Addr) {
 		batch := store.Batch{Record: store.Record{Entry: entry}, Chunks: chunks, MayLack: chunks == nil}
 		require.NoError(t, st.Apply(t.Context(), batch))
 	}
+}
+
+// replicaWithShortLog has moved a branch three times. It has only the first target, and only the last entry.
+func replicaWithShortLog(t *testing.T) (_ *store.Store, first chunk.Addr) {
+	st, point := newReplica(t)
 	graph := chunktest.NewGraph(1)
 	whole := graph.Tree(chunktest.Shape{LeafSize: 100})
 	point(whole.Root, whole.Chunks)
 	point(graph.Edit(whole.Root).Root, nil)
 	point(graph.Amend(whole.Root).Root, nil)
 	st.AskForRoom()
-	_, err = st.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
+	_, err := st.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, st.Oldest())
 	return st, whole.Root
@@ -48,4 +57,39 @@ func TestABranchGoesBackAlthoughAFullDiskHasPrunedItsMoves(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, lost, 1)
 	require.Equal(t, first, lost[0].BackTo)
+}
+
+// onFullDisk gives a promotion no room for any chunk, and notes the commits that it does without.
+func onFullDisk(st *store.Store, spared *[]chunk.Addr) Options {
+	return Options{
+		Store: st, Format: chunktest.Format{}, OnRelays: Stretch{Last: 1},
+		Fetch: func(_ context.Context, roots []chunk.Addr, _ []chunk.Chunk) error {
+			if slices.ContainsFunc(roots, (&salvage{store: st}).lacks) {
+				return syscall.ENOSPC
+			}
+			return nil
+		},
+		FetchOld: func(_ context.Context, roots []chunk.Addr, _ []chunk.Chunk) error {
+			*spared = append(*spared, roots...)
+			return nil
+		},
+	}
+}
+
+func TestAPromotionNeedsRoomOnlyForWhatItsRefsReach(t *testing.T) {
+	st, point := newReplica(t)
+	graph := chunktest.NewGraph(1)
+	live, passing := graph.Tree(chunktest.Shape{LeafSize: 100}), graph.Tree(chunktest.Shape{LeafSize: 100})
+	var spared []chunk.Addr
+	opts := onFullDisk(st, &spared)
+	point(live.Root, live.Chunks)
+	point(passing.Root, nil)
+	require.ErrorIs(t, gather(t.Context(), opts, machine.Tail{}), syscall.ENOSPC)
+
+	point(live.Root, nil)
+	require.NoError(t, gather(t.Context(), opts, machine.Tail{}))
+	gone, err := collectedCommits(t.Context(), opts)
+	require.NoError(t, err)
+	require.Equal(t, []chunk.Addr{passing.Root}, gone)
+	require.Equal(t, []chunk.Addr{passing.Root, passing.Root}, spared, "both ask for it, in case it fits")
 }
