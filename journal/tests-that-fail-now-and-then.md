@@ -1,0 +1,36 @@
+# Tests that fail now and then
+
+One such test fails the whole of CI. So at 55d2a0c8 the tests under `internal` and `cmd` were run in loops, on five overloaded cores and with
+`GOMAXPROCS` from 2 to 32. This page leaves out `internal/primary` itself, its consensus, and `test`.
+
+## What failed
+
+| Test | Before | Cause | After |
+|---|---|---|---|
+| `TestPiecesOfTwoJournalsAreNotJoined` | 2 of 1,112, and once in CI | The test. It held every later piece of a download until the first had come. Pieces begin in any order and two at a time, so the second and third could shut out the first. It now holds only the second | 0 of 4,493 |
+| `TestAReadLockEndsWithItsConnection` | 1 of about 100 | [The product](bugs/session-ends-in-steps.md) | 0 of 3,036 |
+| `TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects` | 1 of about 100 | The same | 0 of 3,016 |
+| `TestPathsThatShareAnUplinkDoNotOverflowIt` | 2 of 664 | The test's six paths began at one simulated instant, so the scheduler ordered their packets. They now begin a microsecond apart, and the limits are the same | 0 of 515, all with the same times |
+
+The last also shows something of the product. In a rare order of the first packets, a round takes up to 334 ms in place of 255, and so do the
+next four. No more bytes are sent. That was not traced, as it costs only time.
+
+## What was run
+
+| Tests | Runs |
+|---|---|
+| 108 that were new since 34803198, or expect a failure | 28,837 |
+| 291 more that were new since 49fb151c | 26,408 |
+| 798 older ones, of the packages that use sockets or the real clock | 67,665 |
+| Whole packages | 927, and 275 with the race detector |
+
+Each test had about the same time, so those that take over a second ran only 2 to 30 times. That says little about them.
+
+## Quicker than loops
+
+- **Freeze the clock of commits.** Two branches that make the same change within a millisecond make the same commit. With one time for all
+  commits, every test that depends on their differing fails at once. In all of `internal/sql` those were four scripts, which
+  [already wait](bugs/same-migration-makes-one-commit.md), and two tests of `AS OF` a time.
+- **Print both sides of each comparison.** Of the 3,244 comparisons in the datagrams' tests, only six still vary between runs. The nearest is 19 standard
+  deviations from its limit.
+- **Put a sleep into the suspected gap,** with `go test -overlay`. That made a failure of one run in 100 certain.
