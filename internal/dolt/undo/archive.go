@@ -7,6 +7,8 @@ import (
 	"iter"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -26,35 +28,54 @@ type Archive interface {
 // ErrArchive marks a failure that another archive may not have.
 var ErrArchive = errors.New("the archive failed")
 
-// archivePatience is how long an archive has to show that it has a commit.
-const archivePatience = 10 * time.Second
+const (
+	// archivePatience is how long an archive has to show that it has a commit.
+	archivePatience = 10 * time.Second
+	questionsAtOnce = 16
+)
 
-// RunAsking is Run that turns to the archives if the voter has the log but lacks a commit, as a promoted replica may.
-// If none has that commit, the voter's own objection stands.
+// RunAsking is Run that turns to the archives if the voter has the log but lacks commits, as a promoted replica may.
+// If none has them all, the voter's objection stands, and names one that the archives lack too.
 func RunAsking(
 	ctx context.Context, node repo.Node, archives func() []Archive, author reflog.Author, request Request,
 ) (Plan, error) {
 	own, refusal := Run(ctx, node, author, request)
-	if own.lacks.IsZero() {
+	if own.lacks == nil {
 		return own, refusal
 	}
 	request.Position, request.Time = own.To, time.Time{}
+	blamed := own.lacks[:1]
 	for _, archive := range archives() {
-		if archive.Oldest() > own.To || !has(ctx, archive, own.lacks) {
+		if archive.Oldest() > own.To || lackedBy(ctx, archive, blamed) != nil {
 			continue
 		}
-		if plan, err := RunWith(ctx, node, archive, author, request); !errors.Is(err, ErrArchive) {
+		if lacked := lackedBy(ctx, archive, own.lacks); lacked != nil {
+			blamed = lacked
+		} else if plan, err := RunWith(ctx, node, archive, author, request); !errors.Is(err, ErrArchive) {
 			return plan, err
 		}
 	}
-	return own, refusal
+	return own.refused(blamed, request.Apply)
 }
 
-func has(ctx context.Context, archive Archive, addr chunk.Addr) bool {
-	ctx, cancel := context.WithTimeout(ctx, archivePatience)
-	defer cancel()
-	_, err := archive.Get(ctx, addr)
-	return err == nil
+// lackedBy returns one of the commits that an archive does not give, or nil.
+func lackedBy(ctx context.Context, archive Archive, wanted lostCommits) lostCommits {
+	questions, ctx := errgroup.WithContext(ctx)
+	questions.SetLimit(questionsAtOnce)
+	for _, update := range wanted {
+		questions.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, archivePatience)
+			defer cancel()
+			if ctx.Err() == nil {
+				if _, err := archive.Get(ctx, update.Target); err == nil {
+					return nil
+				}
+			}
+			return lostCommits{update}
+		})
+	}
+	lacked, _ := errors.AsType[lostCommits](questions.Wait())
+	return lacked
 }
 
 // extendedView is a voter's view whose log begins with an archive's.

@@ -71,6 +71,39 @@ func TestAnUndoTakesFromAnArchiveACommitThatAPromotionGaveUp(t *testing.T) {
 	require.Equal(t, good, refs)
 }
 
+// archiveWithout lacks one commit.
+type archiveWithout struct {
+	sameArchive
+	lost chunk.Addr
+}
+
+func (a archiveWithout) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	if addr == a.lost {
+		return nil, chunk.Missing(addr)
+	}
+	return a.sameArchive.Get(ctx, addr)
+}
+
+func TestAnUndoBlamesTheCommitThatTheArchivesLackToo(t *testing.T) {
+	node := newNode(t)
+	point(t, node, "a")
+	point(t, node, "z")
+	good, position := remotetest.Refs(t, node, "atlas")
+	point(t, node, "a")
+	point(t, node, "z")
+	a, z := good["refs/heads/a"], good["refs/heads/z"]
+	archives := []Archive{emptyArchive{}, archiveWithout{sameArchive{node}, z}, emptyArchive{}}
+	undo := func(apply bool) (Plan, error) {
+		return RunAsking(t.Context(), without{without{node, a}, z}, func() []Archive { return archives },
+			reflog.Author{}, Request{Pattern: "atlas", Position: position, Apply: apply})
+	}
+	plan, err := undo(false)
+	require.NoError(t, err)
+	require.Contains(t, plan.Objection, "refs/heads/z was")
+	_, err = undo(true)
+	require.ErrorContains(t, err, "refs/heads/z was")
+}
+
 // promoted has given up one commit, at a position.
 type promoted struct {
 	*repotest.Node

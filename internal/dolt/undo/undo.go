@@ -57,8 +57,8 @@ type Plan struct {
 	Objection string `json:"objection,omitempty"`
 	// Entry is the position of the entry that carried the plan out, or zero.
 	Entry reflog.Position `json:"entry,omitempty"`
-	// lacks, unless zero, is the commit that the plan cannot go back to, since the voter does not have it.
-	lacks chunk.Addr
+	// lacks has the updates that the plan cannot make, since the voter does not have their commits.
+	lacks lostCommits
 }
 
 // Step puts one ref back.
@@ -162,17 +162,22 @@ func (u *undoing) try(ctx context.Context) (Plan, error) {
 		return Plan{}, err
 	}
 	objection := u.complete(ctx, view, proposal)
-	if lost, isLost := errors.AsType[lostCommit](objection); isLost {
-		plan.lacks = lost.Target
-	}
-	if objection != nil && u.Apply {
-		return plan, fmt.Errorf("nothing was undone: %w", objection)
-	} else if objection != nil {
-		plan.Objection = objection.Error()
+	if objection != nil {
+		plan.lacks, _ = errors.AsType[lostCommits](objection)
+		return plan.refused(objection, u.Apply)
 	} else if u.Apply {
 		err = u.carryOut(ctx, view, &plan, proposal)
 	}
 	return plan, err
+}
+
+// refused fails only if the plan was to be carried out.
+func (p Plan) refused(objection error, apply bool) (Plan, error) {
+	if apply {
+		return p, fmt.Errorf("nothing was undone: %w", objection)
+	}
+	p.Objection = objection.Error()
+	return p, nil
 }
 
 func (u *undoing) carryOut(ctx context.Context, view repo.View, plan *Plan, p *reflog.Proposal) (err error) {
@@ -292,6 +297,7 @@ func (u *undoing) complete(ctx context.Context, view repo.View, p *reflog.Propos
 
 // checkPresent refuses to go back to a commit that the log names and the primaries do not have.
 func checkPresent(view repo.View, p *reflog.Proposal) error {
+	var lost lostCommits
 	for _, update := range p.Updates {
 		if update.Target.IsZero() {
 			continue
@@ -299,17 +305,21 @@ func checkPresent(view repo.View, p *reflog.Proposal) error {
 		if present, err := view.Has(update.Target); err != nil {
 			return err
 		} else if !present {
-			return lostCommit(update)
+			lost = append(lost, update)
 		}
+	}
+	if lost != nil {
+		return lost
 	}
 	return nil
 }
 
-type lostCommit reflog.Update
+// lostCommits is an error that names the first.
+type lostCommits []reflog.Update
 
-func (l lostCommit) Error() string {
+func (l lostCommits) Error() string {
 	return fmt.Sprintf("%s was then at commit %s, which a promotion has lost; choose another position, or a "+
-		"pattern without that ref", l.Name, l.Target)
+		"pattern without that ref", l[0].Name, l[0].Target)
 }
 
 // checkBranchStays refuses to go back to before the database was created.

@@ -98,7 +98,7 @@ func TestAnUndoRefusesWhatTheLogCannotTell(t *testing.T) {
 
 // without is a node that lacks one commit of its log, as after a promotion.
 type without struct {
-	*repotest.Node
+	repo.Node
 	lost chunk.Addr
 }
 
