@@ -17,7 +17,7 @@
 | An earlier release squashed that commit of Dolt's with a later value, or amended it | open |
 
 A new row can also lose its value in a renamed column that such a revert has restored. That is mended if its range ends in a revert. It is open if the earlier
-release amended the revert, or if the range has both a rename and a reload.
+release amended the revert, or if the range has both a rename and a reload. 49fb151c itself merged some of these rightly.
 
 **Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
 

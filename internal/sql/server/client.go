@@ -51,6 +51,8 @@ type client struct {
 	hasLarge atomic.Bool
 	// unwatch ends the watch on the running statement.
 	unwatch func()
+	// failedListing is why a dump tool has got no list of tables.
+	failedListing error
 }
 
 func newClient(server *Server, socket *socket, id uint32) *client {
@@ -136,6 +138,9 @@ func (c *client) releaseLarge() {
 func (c *client) obey(p wire.Parser) error {
 	switch command := p.Byte(); command {
 	case mysql.ComQuery:
+		if c.conn.DumpTool != wire.NoDumpTool {
+			return c.queryOfDumpTool(string(p.Rest()))
+		}
 		return c.query(string(p.Rest()))
 	case mysql.ComPrepare:
 		c.socket.counters.add(comPrepare, 1)
@@ -160,7 +165,10 @@ func (c *client) obey(p wire.Parser) error {
 		}
 		c.conn.WriteText(c.server.statistics())
 	case mysql.ComInitDB:
-		return c.acknowledge(c.use(string(p.Rest())))
+		if err := c.use(string(p.Rest())); err != nil {
+			return err
+		}
+		return c.acknowledge(c.checkListing())
 	case mysql.ComResetConnection:
 		c.prepared.closeAll()
 		c.session.Reset()

@@ -39,7 +39,8 @@ func (s testServer) dialRaw(t *testing.T, collation byte) (c rawClient, answer s
 	return s.dialRawWith(t, collation, 0)
 }
 
-func (s testServer) dialRawWith(t *testing.T, collation byte, moreCapabilities uint32) (c rawClient, answer string) {
+// dialRawWith ends its login with the fields that more capabilities call for.
+func (s testServer) dialRawWith(t *testing.T, collation byte, moreCapabilities uint32, fields ...string) (c rawClient, answer string) {
 	conn, err := net.Dial("tcp", s.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
@@ -49,7 +50,7 @@ func (s testServer) dialRawWith(t *testing.T, collation byte, moreCapabilities u
 	const capabilities = mysql.CapabilityClientProtocol41 | mysql.CapabilityClientSecureConnection |
 		mysql.CapabilityClientConnectWithDB
 	c.write(1, number(capabilities|moreCapabilities)+number(0)+
-		string([]byte{collation})+string(make([]byte, 23))+"root\x00\x00db\x00")
+		string([]byte{collation})+string(make([]byte, 23))+"root\x00\x00db\x00"+strings.Join(fields, ""))
 	return c, c.read()
 }
 

@@ -54,6 +54,8 @@ type Conn struct {
 	Capabilities uint32
 	// Process tells the client from others on its host. It is empty if the client does not name its process.
 	Process string
+	// DumpTool is the one that the client says it is.
+	DumpTool DumpTool
 
 	socket   net.Conn
 	in       *bufio.Reader

@@ -116,26 +116,43 @@ func (c *Conn) parseLogin(p Parser) (Login, error) {
 		login.plugin = p.Terminated()
 	}
 	if c.Has(mysql.CapabilityClientConnAttr) {
-		c.Process = processIn(p)
+		c.Process, c.DumpTool = programIn(p)
 	}
 	return login, p.Err()
 }
 
-// processIn reads a client's attributes. They only describe it, so missing or damaged ones refuse no login.
-func processIn(p Parser) string {
-	var id, program string
+// DumpTool tells the programs apart that dump over one connection.
+type DumpTool int
+
+// MariaDB's tool may call itself mysqldump too, but has a library of its own.
+const (
+	NoDumpTool DumpTool = iota
+	MySQLDump
+	MariaDBDump
+)
+
+// programIn reads a client's attributes. They only describe it, so missing or damaged ones refuse no login.
+func programIn(p Parser) (process string, _ DumpTool) {
+	var id, program, library string
 	for attributes := NewParser(p.counted()); len(attributes.rest) > 0; {
 		switch name, value := attributes.counted(), attributes.counted(); string(name) {
 		case "_pid":
 			id = string(value)
 		case "program_name":
 			program = string(value)
+		case "_client_name":
+			library = string(value)
 		}
 	}
-	if id == "" || program == "mysqldump" || program == "mariadb-dump" { // which have no other connection
-		return ""
+	switch {
+	case program == "mysqldump" && library == "libmysql":
+		return "", MySQLDump
+	case program == "mysqldump" || program == "mariadb-dump":
+		return "", MariaDBDump
+	case id == "":
+		return "", NoDumpTool
 	}
-	return id + " " + program
+	return id + " " + program, NoDumpTool
 }
 
 // ParseChangeUser reads what follows the first byte of COM_CHANGE_USER.
