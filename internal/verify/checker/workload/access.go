@@ -19,7 +19,7 @@ import (
 const noLogin = "Error 1045"
 
 // governor makes users and protections, and takes them away again while they are in use. An unanswered edit may land
-// at any later time, so each round has a user and a branch of its own, and ends at its first failed edit.
+// at any later time, so each round has a user and branches of its own, and ends at its first failed edit.
 type governor struct {
 	run                      *Run
 	random                   *rand.Rand
@@ -52,43 +52,59 @@ func (g *governor) edit(ctx context.Context, e access.Edit) (checker.Position, e
 	return checker.Position(edited.Position), err
 }
 
-// forbid makes an edit at about the same time as a write that it forbids. The write must not land after the edit.
-func (g *governor) forbid(ctx context.Context, e access.Edit, writer *node, write string) (checker.Position, error) {
+// forbid makes an edit at about the same time as some writes that it forbids. None may land after the edit.
+func (g *governor) forbid(ctx context.Context, e access.Edit, writer *node, writes ...string) (checker.Position, error) {
 	var writing sync.WaitGroup
-	var landed checker.Position
-	delay := time.Duration(g.random.Int64N(int64(time.Millisecond) << g.random.IntN(8)))
-	writing.Go(func() {
-		sleep(ctx, delay)
-		_, landed, _ = writer.send(ctx, callTimeout, statement(write))
-	})
-	at, err := g.edit(ctx, e)
-	writing.Wait()
-	if err == nil {
-		g.run.note(writer, inspection{name: fmt.Sprint(e.Action), promise: checker.Access, subject: g.database},
-			wrongUnless(landed < at, "%s landed at %d, and was forbidden at %d", write, landed, at))
+	landed := make([]checker.Position, len(writes))
+	for i, write := range writes {
+		delay := time.Duration(g.random.Int64N(int64(time.Millisecond) << g.random.IntN(8)))
+		writing.Go(func() {
+			sleep(ctx, delay)
+			_, landed[i], _ = writer.send(ctx, callTimeout, statement(write))
+		})
 	}
-	return at, err
+	at, err := g.edit(ctx, e)
+	if writing.Wait(); err != nil {
+		return at, err
+	}
+	for i, write := range writes {
+		g.run.note(writer, inspection{name: fmt.Sprint(e.Action), promise: checker.Access, subject: g.database},
+			wrongUnless(landed[i] < at, "%s landed at %d, and was forbidden at %d", write, landed[i], at))
+	}
+	return at, nil
 }
 
-func (g *governor) protect(ctx context.Context, branch string) error {
-	create, remove := "CALL %s.dolt_branch('%s')", fmt.Sprintf("CALL %s.dolt_branch('-D', '%s')", g.database, branch)
-	_, _, err := g.run.pickVoter(g.random).send(ctx, callTimeout, statement(fmt.Sprintf(create, g.database, branch)))
-	if err != nil {
-		return err
+// racingDeletes are many, since few come late enough to follow a protection, and yet too early for their voter to know of it.
+const racingDeletes = 8
+
+func (g *governor) protect(ctx context.Context, prefix string) error {
+	var removes []string
+	voter := g.run.pickVoter(g.random)
+	for i := range racingDeletes {
+		create := fmt.Sprintf("CALL %s.dolt_branch('%s-%d')", g.database, prefix, i)
+		if _, _, err := voter.send(ctx, callTimeout, statement(create)); err != nil {
+			return err
+		}
+		removes = append(removes, fmt.Sprintf("CALL %s.dolt_branch('-D', '%s-%d')", g.database, prefix, i))
 	}
-	e := access.Edit{Action: access.Protect, Pattern: access.Pattern(g.database + "/" + branch)}
-	if _, err := g.forbid(ctx, e, g.run.pickVoter(g.random), remove); err != nil {
+	e := access.Edit{Action: access.Protect, Pattern: access.Pattern(g.database + "/" + prefix + "-*")}
+	if _, err := g.forbid(ctx, e, g.run.pickVoter(g.random), removes...); err != nil {
 		return err
 	}
 	e.Action = access.Unprotect
 	if _, err := g.edit(ctx, e); err != nil {
 		return err
 	}
-	voter := g.run.pickVoter(g.random)
-	_, _, err = voter.send(ctx, callTimeout, statement(remove))
-	g.run.note(voter, inspection{name: "unprotect", promise: checker.Access, subject: branch},
-		wrongUnless(errorCode(err) != codeDenied, "%v", err))
-	return err
+	voter = g.run.pickVoter(g.random)
+	for _, remove := range removes {
+		_, _, err := voter.send(ctx, callTimeout, statement(remove))
+		g.run.note(voter, inspection{name: "unprotect", promise: checker.Access, subject: prefix},
+			wrongUnless(errorCode(err) != codeDenied, "%v", err))
+		if err != nil && !declined(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // admit lets a new user in, and shuts them out while they have a session open on some node.
