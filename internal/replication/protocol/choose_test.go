@@ -161,16 +161,19 @@ func TestAnArchiveIsNotResyncedWithinItsHoldWhileARelayMayHaveTheLog(t *testing.
 	for name, c := range map[string]struct {
 		keeper         string
 		floor          reflog.Position
-		seenOnce       *Offer // of the keeper
+		seenOnce       *Offer       // of the keeper
+		reported       *status.Node // by the keeper, from below
 		isPlain, waits bool
 	}{
-		"the relay is out of reach":        {keeper: "keeper", waits: true},
-		"the relay was seen with the log":  {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: head}}, waits: true},
-		"the relay was seen without it":    {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: head}, Oldest: oldest}},
-		"the relay waits for the same log": {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: position}}},
-		"no other relay is left":           {keeper: "archive"},
-		"the hold has ended":               {keeper: "keeper", floor: position + 1},
-		"a plain relay":                    {keeper: "keeper", isPlain: true},
+		"the relay is out of reach":             {keeper: "keeper", waits: true},
+		"the relay was seen with the log":       {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: head}}, waits: true},
+		"the relay was seen without it":         {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: head}, Oldest: oldest}},
+		"the relay waits for the same log":      {keeper: "keeper", seenOnce: &Offer{Head: reflog.Mark{Position: position}}},
+		"the relay below waits for the archive": {keeper: "keeper", reported: &status.Node{Position: position}},
+		"the relay below has the log":           {keeper: "keeper", reported: &status.Node{Position: head}, waits: true},
+		"no other relay is left":                {keeper: "archive"},
+		"the hold has ended":                    {keeper: "keeper", floor: position + 1},
+		"a plain relay":                         {keeper: "keeper", isPlain: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := &idleHost{isArchive: !c.isPlain}
@@ -191,6 +194,9 @@ func TestAnArchiveIsNotResyncedWithinItsHoldWhileARelayMayHaveTheLog(t *testing.
 			}
 			for now := time.Duration(0); now < 4*lostAfter; now += HeartbeatInterval {
 				f.Offered(now, "primary", Offer{Sequence: 1 + uint64(now), Head: reflog.Mark{Position: head}, Oldest: oldest, Route: route})
+				if c.reported != nil {
+					f.Relay([]Report{{Process: Process{Name: "keeper"}, Status: *c.reported}})
+				}
 				if now == 0 {
 					f.Finished(now, host.jobs[0], 1, nil)
 				}

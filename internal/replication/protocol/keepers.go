@@ -2,20 +2,32 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 // A resync leaves a gap in an archive for good, and ends its hold. So within that hold it takes none while a relay may have
 // the log that a promoted primary lacks.
 
-// noteWhetherKeeps remembers an upstream that does not have an archive's next entry, since a trial of one soon ends.
-func (f *Follower) noteWhetherKeeps(u *upstream) {
-	if position := f.position(); f.host.IsArchive() && (u.offer.Oldest > position || u.offer.Head.Position <= position) {
-		f.lacksAfter[u.name] = position
+// noteLogOf remembers a node that does not have an archive's next entry, since a trial of an upstream soon ends.
+func (f *Follower) noteLogOf(name string, oldest, head reflog.Position) {
+	if position := f.position(); f.host.IsArchive() && (oldest > position || head <= position) {
+		f.lacksAfter[name] = position
 	} else {
-		delete(f.lacksAfter, u.name)
+		delete(f.lacksAfter, name)
+	}
+}
+
+// noteLogsBelow keeps an archive from waiting for a relay that waits for it.
+func (f *Follower) noteLogsBelow(reports []Report) {
+	for _, report := range reports {
+		isSender := func(keeper Distributor) bool { return keeper.Name == report.Name }
+		if u := f.parent.upstream; u != nil && slices.ContainsFunc(u.offer.Route.Keepers, isSender) {
+			f.noteLogOf(report.Name, report.Status.Oldest, report.Status.Position)
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ type reports struct {
 
 // Relay takes reports from below. They go up with the next tick, or at once if a writer may be waiting for them.
 func (f *Follower) Relay(below []Report) {
+	f.noteLogsBelow(below)
 	room := maxWaitingReports - len(f.reports.waiting)
 	f.reports.waiting = append(f.reports.waiting, below[:min(len(below), room)]...)
 	if slices.ContainsFunc(below, func(r Report) bool { return len(r.Prefetched) > 0 }) {
