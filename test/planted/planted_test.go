@@ -102,6 +102,7 @@ var bugs = []struct {
 	}, "", "TestStorm$"},
 	{"ignore a protection", []edit{
 		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
+		{"model/access/ahead.go", "return p.RequireUnprotected(ref, cannotBeLost)", "return nil"},
 	}, "", "TestStorm$"},
 	{"leave a near relay that makes progress", []edit{leavesHome}, "TestReplicasGoBackToARelay|TestReplicasWaitFor", ""},
 	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
