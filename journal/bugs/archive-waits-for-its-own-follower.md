@@ -1,20 +1,22 @@
 # After a promotion an archive waits for a relay that is as far behind
 
 - **Grade:** 2
-- **State:** fixed
+- **State:** open
 
 **Found by** an independent, model-run test of [the fix that brought it](tight-quick-promotion-resyncs-archive.md). No release has it.
 
 **How it showed.** No survivor had the log that an archive and the relay below it needed. With `discover = false` both stayed stale. Two
-archives below the primary waited for each other in the same way.
+archives below the primary wait for each other in the same way. The status names the relay, and listing it as an upstream ends the wait.
 
-**Cause.** A relay that was behind the start of the primary's log answered "not yet" for ever, so the primary went on naming it as one that may
+**Cause.** A relay that is behind the start of the primary's log answers "not yet", so the primary goes on naming it as one that may
 have more. The archive struck off only its upstreams.
 
-**Fix.** Such a relay answers that it has nothing. A primary without room asks nobody, so an archive also heeds the reports from below.
+**Fix.** In part: an archive also heeds the reports from below. It still knows nothing of a relay beside it. The route should give each
+such relay's oldest and latest position, from the leader's reports.
 
-**Test.** `TestARelayThatIsBehindTheStartOfAVotersLogHasNothingForIt` in `internal/replication/transfer`, and a case of
-`TestAnArchiveIsNotResyncedWithinItsHoldWhileARelayMayHaveTheLog`. Both were seen to fail without their part.
+**Test.** A case of `TestAnArchiveIsNotResyncedWithinItsHoldWhileARelayMayHaveTheLog` in `internal/replication/protocol`, seen to fail without
+that part. `TestTwoArchivesThatLackALostStretchOfTheLogAreResynced` in `test/operations` is the expected failure.
 
-**Cost.** If that relay later catches up from another, which is lost before the primary has copied from it, the primary asks again only after a
-restart of either. If the primary has no room and `discover` is off, an archive waits for a relay beside it until that is among its `upstreams`.
+**Cost.** None.
+
+**Tried and failed.** Such a relay answered that it had nothing. [That could cost an archive a stretch of its past](lagging-relay-is-never-asked-again.md).

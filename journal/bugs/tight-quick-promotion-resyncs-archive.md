@@ -12,7 +12,7 @@
 room, or when a relay has not reported for 10 s.
 
 **Fix.** Within its hold, an archive takes no snapshot while the route names a relay that may have more than the primary. A relay that
-it has seen without that log does not count, [nor does one that is behind too](archive-waits-for-its-own-follower.md). It reports `incomplete`, with
+it has seen without that log does not count, but [two archives that are not in touch wait for each other](archive-waits-for-its-own-follower.md). It reports `incomplete`, with
 the relays' names, and goes on by entries once it follows one that has the log.
 
 **Test.** `TestAnArchiveIsNotResyncedWithinItsHoldWhileARelayMayHaveTheLog` in `internal/replication/protocol`, seen to fail without the fix.

@@ -44,10 +44,6 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 	}
 	conn.Patience = idlePatience
 	holes, last := x.store.Head().Holes(), request.Last
-	// A relay that is behind the start of a voter's log cannot catch up from that voter, so it must not keep it waiting.
-	if request.WithBundle && conn.Peer.Role == status.Primary && x.role() == status.Relay && x.store.Head().Position < last {
-		return peer.SendValue(conn, kindEnd, LogStart{})
-	}
 	// Who takes bundles also wants the chunks of every entry. Others, such as undo, can use all of an archive's entries.
 	oldest, read := x.store.Oldest, x.store.Records
 	if !request.WithBundle && x.store.IsArchive() {

@@ -150,17 +150,13 @@ func TestAVoterTakesTheCommitsOfItsOldLogAsACopy(t *testing.T) {
 	require.Less(t, p.client.Received(), uint64(1<<20))
 }
 
-func TestARelayThatIsBehindTheStartOfAVotersLogHasNothingForIt(t *testing.T) {
+func TestARelayThatIsBehindTheStartOfAVotersLogMustBeAskedAgain(t *testing.T) {
 	p := newPair(t)
 	tip := p.graph.Tree(chunktest.Shape{LeafSize: 100})
 	p.point(t, tip)
 	p.resync(t, tip.Root)
-	behind := func(role status.Role) string {
-		return serve(t, p.cluster.Node(t, string(role), role), openStore(t, chunktest.Format{}))
-	}
-	require.NoError(t, p.client.Backfill(t.Context(), behind(status.Relay), 0))
-	require.NotZero(t, p.to.Oldest())
-	require.ErrorContains(t, p.client.Backfill(t.Context(), behind(status.Primary), 0), "does not reach that far yet")
+	behind := serve(t, p.cluster.Node(t, "relay", status.Relay), openStore(t, chunktest.Format{}))
+	require.ErrorContains(t, p.client.Backfill(t.Context(), behind, 0), "does not reach that far yet")
 }
 
 // frozenDisk holds up the creation of files once it has a thaw to wait for.
