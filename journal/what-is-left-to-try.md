@@ -8,6 +8,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - lone-clock-misleads-undo: holds for a node that has heard no other since its clock went wrong. Ending the doubt at a `forget` is a choice, which cures a refusal.
 - older-formula-differs-from-query: two real attempts, and it holds for stored rows. Formulas of floats are shown as what they compute. The same is untried for the rest: a `CASE` of texts might be shown with `LIKE`, which also goes letter by letter.
 - parallel-dump-still-torn: holds on the lock's node. For a cut-off worker it is a choice: a refusal was built, and taken back since it stopped all consistent snapshots in an outage.
+- archive-waits-for-its-own-follower: a real partial fix, and an attempt that lost history. A route that says what log each relay has is untried.
 - dump-program-by-pid: a real partial fix, but no proof. A roll call for each worker is untried.
 - older-view-rebinds: a real partial fix, but no proof. Binding a view's names by the commit that made it is untried.
 - delete-on-write-passes-as-by-hand: holds for Dolt before 2.0. After a cut connection, a refusal would cost only a rerun, and is untried.
