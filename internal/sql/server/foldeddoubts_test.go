@@ -290,13 +290,12 @@ func TestANewRowLosesNoValueToAColumnThatAnUnmarkedCommitMayHaveCopied(t *testin
 }
 
 func TestAnUnmarkedRevertOfARebuildGivesColumnsTheirFirstTagsBack(t *testing.T) {
-	rebuild := []string{"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old"}
 	for _, last := range []string{dropW, "ALTER TABLE t RENAME COLUMN w TO x"} {
-		c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, forked}, rebuild, []string{last})...)
+		c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, forked}, rebuildT, []string{last})...)
 		c.must("CALL dolt_merge('edit')")
 		c.expect("SELECT w FROM t", "1; 5")
 	}
-	c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, dropW, addW, forked}, rebuild, []string{dropW})...)
+	c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, dropW, addW, forked}, rebuildT, []string{dropW})...)
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "brought back an earlier one")
 }
 

@@ -13,6 +13,8 @@ type columnLives struct {
 	// table is the latest version, and columns has an entry for each of its columns.
 	table   *contents
 	columns []columnLife
+	// first is the version with which they began.
+	first *contents
 	// buried has those that were dropped, oldest first.
 	buried []buriedColumn
 	// justFilled says that the latest version is the first with rows.
@@ -83,7 +85,7 @@ func newColumnLife(c *layout.Column, born bool, time int) columnLife {
 }
 
 func newColumnLives(table *contents, born bool, time int) columnLives {
-	lives := columnLives{table: table}
+	lives := columnLives{table: table, first: table}
 	for i := range table.layout.Columns {
 		lives.columns = append(lives.columns, newColumnLife(&table.layout.Columns[i], born, time))
 	}
@@ -138,6 +140,9 @@ func passesTag(old, later *layout.Layout) bool {
 // recreate is become for a table that was made anew.
 func (l *columnLives) recreate(later *contents, keepsTags bool, time int, leg Leg) {
 	sources := pairColumns(l.table.layout, later.layout, !keepsTags, leg.Origins)
+	if !shareTag(l.table.layout, later.layout) && !leg.TellsAll && len(leg.Origins) == 0 {
+		l.weighFirstTags(sources, later, leg)
+	}
 	l.become(later, l.withFirstTags(sources, later, leg), time, leg)
 	l.justFilled = later.count > 0
 	for i := range l.buried {
@@ -168,9 +173,8 @@ func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) 
 	}
 	for i, column := range l.columns {
 		if !slices.Contains(sources, i) {
-			// A new namesake with another tag was renamed in this very commit, so it may be a copy.
 			heir := later.layout.ColumnByName(l.table.layout.Columns[i].Name)
-			mayBeCopied := !leg.TellsAll && len(leg.Origins) == 0 && heir >= 0 && next[heir].born && next[heir].bornAt == time
+			mayBeCopied := heir >= 0 && next[heir].born && next[heir].bornAt == time && leg.leavesOpen(&later.layout.Columns[heir])
 			l.buried = append(l.buried, buriedColumn{
 				columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i, mayBeRenamed: mayBeCopied,
 			})

@@ -150,7 +150,7 @@ func (l *tableLife) clone() *tableLife {
 
 // nameOfAside gives the last name of a table with rows that was renamed to make way for this one, which began empty.
 func (l *tableLife) nameOfAside() string {
-	if l.passed && l.anew && l.model.count > 0 && l.aside.name != l.name {
+	if l.passed && l.anew && l.aside != nil && l.model.count > 0 && l.aside.name != l.name {
 		return l.aside.name
 	}
 	return ""

@@ -112,6 +112,34 @@ func (l *tableLife) isRestored() bool {
 	return l.isReverted && !l.passed && slices.ContainsFunc(l.columns, hasFirstTag)
 }
 
+// leavesOpen takes a column that seems new, and has taken the place of a namesake with another tag. It may be a copy of that,
+// unless the leg tells where it came from. To have brought back one that this way has never lost tells nothing.
+func (l Leg) leavesOpen(column *layout.Column) bool {
+	_, isBroughtBack := l.says(BroughtBack, column)
+	return isBroughtBack || !l.TellsAll && len(l.Origins) == 0
+}
+
+// weighFirstTags corrects a pairing by names, for a commit that tells nothing. If that has made the table just what it was
+// at first, the tags hold. A revert that has not, and whose names and tags disagree, may have undone an exchange of names.
+func (l *columnLives) weighFirstTags(sources []int, later *contents, leg Leg) {
+	for i, column := range later.layout.Columns {
+		switch at := l.withFirstTag(column.Tag); {
+		case at < 0 || at == sources[i]:
+		case sameContents(l.first, later):
+			if rival := slices.Index(sources, at); rival >= 0 {
+				sources[rival] = -1
+			}
+			sources[i] = at
+		case leg.IsRevert && (sources[i] >= 0 || slices.Contains(sources, at)):
+			l.unsure = true
+		}
+	}
+}
+
+func (l *columnLives) withFirstTag(tag uint64) int {
+	return slices.IndexFunc(l.columns, func(c columnLife) bool { return !c.born && c.tag == tag })
+}
+
 // withFirstTags completes the result of pairColumns for a revert that tells nothing. If it undoes a reload, a column gets its
 // first tag back.
 func (l *columnLives) withFirstTags(sources []int, later *contents, leg Leg) []int {
@@ -119,7 +147,7 @@ func (l *columnLives) withFirstTags(sources []int, later *contents, leg Leg) []i
 		if sources[i] >= 0 || !leg.IsRevert || leg.TellsAll || len(leg.Origins) > 0 {
 			continue
 		}
-		if at := slices.IndexFunc(l.columns, func(c columnLife) bool { return !c.born && c.tag == column.Tag }); !slices.Contains(sources, at) {
+		if at := l.withFirstTag(column.Tag); !slices.Contains(sources, at) {
 			sources[i] = at
 		}
 	}

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+var rebuildT = []string{"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old"}
+
+func renamed(from, to string) string { return "ALTER TABLE t RENAME COLUMN " + from + " TO " + to }
+
+func TestAnEarlierReleasesRevertOfARebuildAndOfRenamesCrossesNoColumns(t *testing.T) {
+	swap := []string{renamed("v", "z"), renamed("w", "v"), renamed("z", "w")}
+	for name, tc := range map[string]struct {
+		before, message, want string
+		renames               []string
+	}{
+		"a swap":             {"DO 1", `Revert "all"`, "30,300", swap},
+		"under another name": {"DO 1", "undo", "30,300", swap[:1]},
+		"after a write":      {"UPDATE t SET v = 11 WHERE id = 1", `Revert "all"`, "", swap},
+	} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must(slices.Concat([]string{addW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", tc.before, restored}, rebuildT, tc.renames)...)
+		commitWork(t, node, tc.message, true)
+		assert.Regexp(t, "merge successful|exchanged the names", c.ask("CALL dolt_merge('edit')"), name)
+		assert.Equal(t, tc.want, c.ask("SELECT v, w FROM t WHERE id = 3"), name)
+	}
+}
+
+func TestARevertOfAnEarlierReleasesRevertOfAReloadLosesNoValue(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(forked, "INSERT INTO `db/edit`.t VALUES (3, 30)", renamed("v", "x"), restored, "DROP TABLE t",
+		"CREATE TABLE t (id INT PRIMARY KEY, x INT)", "INSERT INTO t VALUES (1, 10), (2, 20)")
+	commitUnmarked(t, node, `Revert "all"`)
+	c.must("CALL dolt_revert('HEAD')")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
+}
+
+func TestATableThatWasRebuiltWithOtherRowsAndThenMadeAnewMerges(t *testing.T) {
+	c := squashedByDolt(t, fillW, append(slices.Clone(rebuildT), "UPDATE t SET v = 0")...)
+	c.must("CALL dolt_branch('added', 'main~')", "INSERT INTO `db/added`.t VALUES (3, 30, 300)", "DROP TABLE t",
+		"CREATE TABLE t (id INT PRIMARY KEY, v INT, w INT)", "CALL dolt_merge('added')")
+	c.expect("SELECT * FROM t", "3,30,300")
+}
