@@ -16,6 +16,12 @@ func rebuilt(column string) []string {
 		"ALTER TABLE t RENAME COLUMN tmp TO "+column)
 }
 
+// copiedAside is rebuilt, but the old column makes way first.
+func copiedAside(column string) []string {
+	return steps("ALTER TABLE t RENAME COLUMN "+column+" TO old", "ALTER TABLE t ADD "+column+" INT AFTER old", "UPDATE t SET "+column+" = old",
+		"ALTER TABLE t DROP old")
+}
+
 func reloaded(columns, rows string) []string {
 	return steps("DROP TABLE t", "CREATE TABLE t ("+columns+")", "INSERT INTO t VALUES "+rows)
 }
@@ -44,6 +50,8 @@ func TestValuesFollowTheirColumnsThroughAnyMigration(t *testing.T) {
 		"a swap and a reload":      {nil, slices.Concat(swap, reloaded("id INT PRIMARY KEY, b INT, a INT", rows))},
 		"a rename and a reload":    {nil, slices.Concat(rename("a", "c"), reloaded("id INT PRIMARY KEY, c INT, b INT", rows))},
 		"a copy and a rename":      {nil, slices.Concat(rebuilt("a"), rename("a", "c"))},
+		"a rename and a late copy": {nil, slices.Concat(rename("a", "c"), copiedAside("c"))},
+		"a late copy and a swap":   {nil, slices.Concat(copiedAside("a"), swap)},
 		"two copies":               {rebuilt("a"), slices.Concat(rebuilt("a"), rebuilt("b"))},
 		"a copy that is swapped in": {nil, slices.Concat(rebuilt("a")[:2], rename("a", "old"), rename("tmp", "a"),
 			steps("ALTER TABLE t DROP old"))},

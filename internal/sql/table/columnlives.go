@@ -291,6 +291,25 @@ func (b *buriedColumn) hadName(name string) bool {
 
 func (b *buriedColumn) mayHaveCopyIn(c *columnLife) bool { return !b.hasCopy && c.bornAt < b.droppedAt }
 
+func (b *buriedColumn) stoodBesideNew(c columnLife) bool {
+	return !b.isNew() && c.isNew() && c.bornAt < b.droppedAt
+}
+
+func (b *buriedColumn) isCopiedIn(c columnLife) bool {
+	return c.born && !b.isNew() && slices.Contains(c.standsFor, b.standsFor[0])
+}
+
+func (c *columnLife) sharesName(other *columnLife) bool {
+	return slices.ContainsFunc(c.names, func(name string) bool { return slices.Contains(other.names, name) })
+}
+
+// mayHideCopy reports whether a column that was renamed and dropped may have had the name of a new one between two legs.
+func (l *columnLives) mayHideCopy() bool {
+	return slices.ContainsFunc(l.buried, func(b buriedColumn) bool {
+		return len(b.names) > 1 && slices.ContainsFunc(l.columns, func(c columnLife) bool { return b.stoodBesideNew(c) && !c.sharesName(&b.columnLife) })
+	})
+}
+
 // renamesPossibleCopy takes a version that is any number of commits later.
 func (l *columnLives) renamesPossibleCopy(later *contents, sources []int) bool {
 	for i, source := range sources {

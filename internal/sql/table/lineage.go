@@ -68,7 +68,9 @@ func (l *Lineage) livesOf(ctx *sql.Context, store Store, base, side named) (onBa
 	}
 	onBase, baseErr := l.behind.livesOf(ctx, base.name, base.contents)
 	onSide, sideErr := l.ahead.livesOf(ctx, side.name, side.contents)
-	needsAll := slices.ContainsFunc(slices.Concat(onBase, onSide), func(life *tableLife) bool { return life.needsAllRenames })
+	needsAll := slices.ContainsFunc(slices.Concat(onBase, onSide), func(life *tableLife) bool {
+		return life.needsAllRenames || life.mayHideCopy()
+	})
 	if err := cmp.Or(baseErr, sideErr); err != nil || l.inFull || !needsAll {
 		return onBase, onSide, err
 	}
@@ -246,10 +248,8 @@ func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kin
 func (d *descent) findCopies(ctx *sql.Context, l *tableLife) error {
 	for i := range l.buried {
 		b := &l.buried[i]
-		at := slices.IndexFunc(l.columns, func(c columnLife) bool {
-			return c.isNew() && !b.isNew() && b.mayHaveCopyIn(&c) && slices.ContainsFunc(c.names, b.hadName)
-		})
-		if at < 0 {
+		at := slices.IndexFunc(l.columns, func(c columnLife) bool { return b.stoodBesideNew(c) && c.sharesName(&b.columnLife) })
+		if at < 0 || slices.ContainsFunc(l.columns, b.isCopiedIn) {
 			continue
 		}
 		if isCopy, err := d.start.holdsCopy(ctx, b.before, b.position, l.columns[at].tag); err != nil {
