@@ -11,6 +11,6 @@
 
 **Fix.** It asks whether there is one.
 
-**Test.** `TestATableThatWasRebuiltWithOtherRowsAndThenMadeAnewMerges` in `internal/sql/server`, seen to fail.
+**Test.** `TestATableThatWasRebuiltWithOtherRowsAndThenMadeAnewClashes` in `internal/sql/server`, seen to fail.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 
 **Cause.** A table that a revert puts in the place of one with other tags counts as new, and so had no former name.
 
-**Fix.** It has the former name of the table whose rows and first tags it has got back (`tableLife.isRestored`).
+**Fix.** It has the former name of the table whose place it has taken (`tableLife.succeedsOldTable`).
 
 **Test.** `TestATableThatBothSidesRenamedIsStillOneAfterARevertedRebuild` in `internal/sql/compat`, seen to fail.
 

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 var rebuildT = []string{"CREATE TABLE fresh LIKE t", "INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old"}
@@ -40,9 +43,39 @@ func TestARevertOfAnEarlierReleasesRevertOfAReloadLosesNoValue(t *testing.T) {
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
 }
 
-func TestATableThatWasRebuiltWithOtherRowsAndThenMadeAnewMerges(t *testing.T) {
+func TestATableThatWasRebuiltWithOtherRowsAndThenMadeAnewClashes(t *testing.T) {
 	c := squashedByDolt(t, fillW, append(slices.Clone(rebuildT), "UPDATE t SET v = 0")...)
 	c.must("CALL dolt_branch('added', 'main~')", "INSERT INTO `db/added`.t VALUES (3, 30, 300)", "DROP TABLE t",
-		"CREATE TABLE t (id INT PRIMARY KEY, v INT, w INT)", "CALL dolt_merge('added')")
-	c.expect("SELECT * FROM t", "3,30,300")
+		"CREATE TABLE t (id INT PRIMARY KEY, v INT, w INT)")
+	assert.Contains(t, c.ask("CALL dolt_merge('added')"), "loaded it anew")
+}
+
+func TestARebuildInOneCommitThatGivesANameToAnotherColumnClashes(t *testing.T) {
+	c := squashedByDolt(t, fillW, append([]string{renamed("w", "x"), addW}, rebuildT...)...)
+	c.must("CALL dolt_branch('added', 'main~')", "INSERT INTO `db/added`.t VALUES (3, 30, 300)")
+	assert.Contains(t, c.ask("CALL dolt_merge('added')"), "exchanged the names")
+}
+
+// migratedAlike runs statements on main and on edit, which then deletes a row of t.
+func migratedAlike(t *testing.T, before string, migration ...string) testClient {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must(slices.Concat([]string{before, forked, "CREATE TABLE apart (id INT)"}, migration, []string{"USE `db/edit`"}, migration,
+		[]string{"DELETE FROM t WHERE id = 2", "USE db"})...)
+	return c
+}
+
+func TestARenameAndARebuildOnBothSidesBringNoDeletedRowBack(t *testing.T) {
+	for _, rows := range []string{"SELECT * FROM t", "SELECT id, v + 1 FROM t"} {
+		c := migratedAlike(t, "RENAME TABLE t TO first", "RENAME TABLE first TO t", rebuildT[0], "INSERT INTO fresh "+rows, rebuildT[2], rebuildT[3])
+		c.must("CALL dolt_branch('renamed')", "USE `db/renamed`", "RENAME TABLE t TO last", "USE db")
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "merge refused", rows)
+		assert.Contains(t, c.ask("CALL `db/renamed`.dolt_merge('edit')"), "merge refused", rows)
+	}
+}
+
+func TestADeleteMergesAfterBothSidesGaveValuesAnotherSpelling(t *testing.T) {
+	answer := migratedAlike(t, "ALTER TABLE t MODIFY v TEXT", "ALTER TABLE t MODIFY v DECIMAL(8,2)").ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "lossless-retyping-refuses-edits", "does not hold exactly", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge successful")
+	})
 }

@@ -66,8 +66,6 @@ type tableLife struct {
 	columnLives
 	// successor says that the table only has the name of the earlier one, and displaced that it got that by a rename.
 	successor, displaced bool
-	// isReverted says that a revert has put a table with other tags in its place.
-	isReverted bool
 	// passed says that a key need not mean the same row any more. That ends if the table is filled with a copy of model.
 	passed bool
 	model  *contents
@@ -147,6 +145,9 @@ func (l *tableLife) clone() *tableLife {
 	twin.buried = slices.Clone(l.buried)
 	return &twin
 }
+
+// succeedsOldTable reports whether the table has taken the place of one of the start, by a rename or a revert.
+func (l *tableLife) succeedsOldTable() bool { return !l.id.born && l.displaced }
 
 // nameOfAside gives the last name of a table with rows that was renamed to make way for this one, which began empty.
 func (l *tableLife) nameOfAside() string {
@@ -284,6 +285,15 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 			return err
 		}
 		unsure = byTags == recreated
+	}
+	if recreated && !shareTag(old.layout, a.table.layout) && !leg.TellsAll && !leg.IsRevert && len(leg.Origins) == 0 &&
+		!shareTag(a.own[0].first.layout, a.table.layout) {
+		// Only its rows can show that the commit which rebuilt it has not also given a column's name to another.
+		isCopy, err := d.start.isCopy(ctx, a.table, old, true)
+		if err != nil {
+			return err
+		}
+		unsure = !isCopy
 	}
 	for _, l := range a.own {
 		if err := d.doubtRevivals(ctx, l, a.table, leg); err != nil {

@@ -121,7 +121,7 @@ func (l *Lineage) renames(ctx *sql.Context, store Store) (map[string]string, err
 		if len(lives) > 0 {
 			renamed[name] = l.nameOnBase(lives[0])
 		}
-		if at := slices.IndexFunc(lives, (*tableLife).isRestored); at >= 0 && renamed[name] == "" {
+		if at := slices.IndexFunc(lives, (*tableLife).succeedsOldTable); at >= 0 && renamed[name] == "" {
 			if former := l.nameOnBase(lives[at]); former != name {
 				renamed[name] = former
 			}

@@ -101,15 +101,7 @@ func (l *tableLife) returnsInDoubt(later *contents, leg Leg) bool {
 // noteStranger takes a table that gets the name of this one. If a revert restores it with other tags, the two were created
 // under different names, as if a rename had put it there.
 func (l *tableLife) noteStranger(later *contents, leg Leg) {
-	if leg.IsRevert && !shareTag(l.table.layout, later.layout) {
-		l.displaced, l.isReverted = true, true
-	}
-}
-
-// isRestored reports whether a revert has given a table of the start its place back, with its rows and its tags.
-func (l *tableLife) isRestored() bool {
-	hasFirstTag := func(c columnLife) bool { return !c.born && l.table.layout.ColumnByTag(c.tag) >= 0 }
-	return l.isReverted && !l.passed && slices.ContainsFunc(l.columns, hasFirstTag)
+	l.displaced = l.displaced || leg.IsRevert && !shareTag(l.table.layout, later.layout)
 }
 
 // leavesOpen takes a column that seems new, and has taken the place of a namesake with another tag. It may be a copy of that,
