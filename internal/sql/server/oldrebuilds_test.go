@@ -79,3 +79,12 @@ func TestADeleteMergesAfterBothSidesGaveValuesAnotherSpelling(t *testing.T) {
 		assert.Contains(t, answer, "merge successful")
 	})
 }
+
+func TestAColumnThatARenamedRevertOfARebuildRestoresLosesNoValue(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(slices.Concat([]string{addW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", restored, dropW, renamed("v", "x")}, rebuildT)...)
+	commitUnmarked(t, node, "undo")
+	c.must(renamed("w", "y"))
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
+}

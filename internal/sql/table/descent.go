@@ -30,7 +30,9 @@ type Leg struct {
 	OnlyRows bool
 	// TellsAll says that its writer has given an origin wherever the tags mislead.
 	TellsAll bool
-	Origins  []Origin
+	// IsUnmarked says that it is known to be one commit, which may be Dolt's or an earlier release's.
+	IsUnmarked bool
+	Origins    []Origin
 	// Past is only for a revert that may not tell all. It leads up to that, from long before the way begins.
 	Past func(*sql.Context) (Way, error)
 }
@@ -286,7 +288,7 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 		}
 		unsure = byTags == recreated
 	}
-	if recreated && !shareTag(old.layout, a.table.layout) && !leg.TellsAll && !leg.IsRevert && len(leg.Origins) == 0 &&
+	if recreated && !shareTag(old.layout, a.table.layout) && leg.IsUnmarked && !leg.IsRevert && len(leg.Origins) == 0 &&
 		!shareTag(a.own[0].first.layout, a.table.layout) {
 		// Only its rows can show that the commit which rebuilt it has not also given a column's name to another.
 		isCopy, err := d.start.isCopy(ctx, a.table, old, true)

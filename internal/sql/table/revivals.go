@@ -114,6 +114,9 @@ func (l Leg) leavesOpen(column *layout.Column) bool {
 // weighFirstTags corrects a pairing by names, for a commit that tells nothing. If that has made the table just what it was
 // at first, the tags hold. A revert that has not, and whose names and tags disagree, may have undone an exchange of names.
 func (l *columnLives) weighFirstTags(sources []int, later *contents, leg Leg) {
+	for i := range l.buried { // which may be back, though no message says that this is a revert
+		l.buried[i].mayBeRenamed = l.buried[i].mayBeRenamed || sameContents(l.first, later)
+	}
 	for i, column := range later.layout.Columns {
 		switch at := l.withFirstTag(column.Tag); {
 		case at < 0 || at == sources[i]:

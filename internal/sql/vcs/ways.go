@@ -137,7 +137,7 @@ func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*tabl
 	if len(parents) == 1 {
 		leg.Step, leg.TellsAll = stepOf(c.Commit, parents[0]), c.Mark != serial.Unmarked
 		leg.Origins, leg.Undoes = foldedIn(c.Message)
-		if leg.IsRevert && !leg.TellsAll && !f.isInPast {
+		if leg.IsUnmarked = !leg.TellsAll; leg.IsRevert && leg.IsUnmarked && !f.isInPast {
 			leg.Past = func(ctx *sql.Context) (table.Way, error) { return f.past(ctx, parents[0]) }
 		}
 	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
