@@ -55,7 +55,7 @@ func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
 func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
 	const named = "migration\n\nDropped and added again: column \"v\" of table \"t\""
 	for undone, answer := range map[string]string{
-		"migration": emptiedColumn, named: "merge successful",
+		"migration": emptiedColumn, named: "merge successful", `Revert "a first value"`: "merge successful",
 	} {
 		node := newNode(t)
 		c := serve(t, Options{Node: node}).withTable()
