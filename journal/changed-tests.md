@@ -777,5 +777,5 @@ A third such reading. No seed or limit was loosened, and all were as strict but 
 |---|---|---|
 | `TestARollingRestartBehindTheExampleBalancerLosesNoConnection` | Checks every 1 s and a notice of 10 s, [not 200 ms and 2 s](bugs/balancer-test-drops-busy-node.md) | The ratio and the assertions are the same |
 | `TestPiecesOfTwoJournalsAreNotJoined` | It [holds back only the second piece](tests-that-fail-now-and-then.md) | The journal is still replaced between the first piece and the second. The third has only padding in either journal |
-| `TestPathsThatShareAnUplinkDoNotOverflowIt` | The paths [begin a microsecond apart](tests-that-fail-now-and-then.md) | The limits are the same. It no longer tries the other orders of simultaneous packets, of which one in 300 missed the limit of time |
+| `TestPathsThatShareAnUplinkDoNotOverflowIt` | The paths [begin a microsecond apart](tests-that-fail-now-and-then.md) | The limits are the same. It tries one order of the packets. One that misses the limit is [an expected failure](bugs/path-keeps-small-share-of-uplink.md) |
 | The planted bug "ignore a protection" | It is planted [in both layers](bugs/planted-protection-is-caught-by-chance.md) | It asks what it did before the second layer came. The storms race eight deletes with each protection, and not one |

@@ -12,8 +12,8 @@ One such test fails the whole of CI. So at 55d2a0c8 the tests under `internal` a
 | `TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects` | 1 of about 100 | The same | 0 of 3,016 |
 | `TestPathsThatShareAnUplinkDoNotOverflowIt` | 2 of 664 | The test's six paths began at one simulated instant, so the scheduler ordered their packets. They now begin a microsecond apart, and the limits are the same | 0 of 515, all with the same times |
 
-The last also shows something of the product. In a rare order of the first packets, a round takes up to 334 ms in place of 255, and so do the
-next four. No more bytes are sent. That was not traced, as it costs only time.
+The last one's slow runs were the product's fault, so one such order is now [an expected failure](bugs/path-keeps-small-share-of-uplink.md).
+The first passes even without the check of the pieces' overlap, so `TestADownloadEndsAtAPieceOfAnotherVersion` now holds that.
 
 ## What was run
 

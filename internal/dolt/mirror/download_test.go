@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,5 +108,25 @@ func TestADownloadGoesOnFromWhereItBrokeOff(t *testing.T) {
 		got, err := c.get(t.Context(), c.origin, 7, maxDownload)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(file[7:], got))
+	})
+}
+
+// replacedFile is all ones in its first piece, and all twos in any later one.
+type replacedFile struct{}
+
+func (replacedFile) RoundTrip(request *http.Request) (*http.Response, error) {
+	fill := []byte{2}
+	if strings.HasPrefix(request.Header.Get("Range"), "bytes=0-") {
+		fill = []byte{1}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(bytes.Repeat(fill, maxPiece)))}, nil
+}
+
+func TestADownloadEndsAtAPieceOfAnotherVersion(t *testing.T) {
+	slowLink{}.over(t, func(t *testing.T, c *client) {
+		c.http.Transport = replacedFile{}
+		data, _, err := c.readRange(t.Context(), c.origin, 0, 2*maxPiece)
+		require.ErrorIs(t, err, errFileChanged)
+		require.Equal(t, bytes.Repeat([]byte{1}, maxPiece), data)
 	})
 }
