@@ -10,7 +10,8 @@
 **Cause.** The node refused `SHOW TABLES`, and both tools take that for a database without tables.
 
 **Fix.** When such a tool chooses a database, the node tries that listing, and gives its error there. If the tool's own listing fails all the same, so do
-all its later statements (`server/dumptools.go`).
+all its later statements (`server/dumptools.go`). They do so too after any read that was refused as stale: a second test found that
+Debian's tool lists with `SHOW TABLES LIKE '%'`, which the first fix missed.
 
 **Test.** `TestADumpToolThatCannotListTheTablesFailsWhereItLooks` in `internal/sql/server`, seen to fail, and both real tools.
 

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"errors"
 	"regexp"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
@@ -13,9 +15,9 @@ import (
 // mysqldump and mariadb-dump take a failed list of tables for an empty database, and end with success. MySQL's also dumps
 // none of "all databases" unless one is called mysql. So each gets its error at a command whose failure it heeds.
 
-var tableListing = regexp.MustCompile(`(?i)^(show (full )?tables$|select table_name, table_type from information_schema\.tables )`)
+var tableListing = regexp.MustCompile(`(?i)^(show (full )?tables( like '%')?$|select table_name, table_type from information_schema\.tables )`)
 
-// queryOfDumpTool answers a text. After a failed listing it refuses all others.
+// queryOfDumpTool answers a text. After a failed listing, or any read that was refused as stale, it refuses all others.
 func (c *client) queryOfDumpTool(text string) error {
 	if c.failedListing != nil {
 		return c.failedListing
@@ -29,7 +31,7 @@ func (c *client) queryOfDumpTool(text string) error {
 		}
 	}
 	err := c.query(text)
-	if err != nil && tableListing.MatchString(text) {
+	if errors.Is(err, repo.ErrStale) || err != nil && tableListing.MatchString(text) {
 		c.failedListing = err
 	}
 	return err

@@ -38,7 +38,7 @@ func TestADumpToolThatCannotListTheTablesFailsWhereItLooks(t *testing.T) {
 	server := serve(t, Options{Node: node})
 	server.withTable()
 	for program, want := range map[string]string{"mysqldump": stale, "mariadb-dump": stale, "mysql": ok} {
-		for _, listing := range []string{"show tables", "SHOW FULL TABLES"} {
+		for _, listing := range []string{"show tables", "SHOW FULL TABLES", "SHOW TABLES LIKE '%'", "SHOW CREATE DATABASE IF NOT EXISTS db"} {
 			c := server.dialAs(t, program, "libmariadb")
 			assert.Regexp(t, ok, c.ask(mysql.ComInitDB, "db"))
 			node.isStale.Store(true)
