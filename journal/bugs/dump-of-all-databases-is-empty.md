@@ -13,4 +13,4 @@
 
 **Test.** `TestMySQLsDumpOfAllDatabasesIsRefusedIfItWouldBeEmpty` in `internal/sql/server`, seen to fail, and both real tools.
 
-**Cost.** The option still does not work with that tool. A pretended database `mysql` would be in each dump, and so be created wherever one is loaded.
+**Cost.** The option [still does not work](mysqldump-refuses-all-databases.md) with that tool.

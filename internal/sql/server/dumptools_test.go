@@ -7,7 +7,9 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
@@ -57,7 +59,9 @@ func TestMySQLsDumpOfAllDatabasesIsRefusedIfItWouldBeEmpty(t *testing.T) {
 		c := server.dialAs(t, "mysqldump", library)
 		return c.rows(c.ask(mysql.ComQuery, "SHOW DATABASES"))
 	}
-	assert.Contains(t, list("libmysql"), "error 1235")
+	knownbug.Open(t, "mysqldump-refuses-all-databases", "error 1235", func(t require.TestingT) {
+		assert.Contains(t, list("libmysql"), "\x05mysql")
+	})
 	assert.Contains(t, list("libmariadb"), "\x02db")
 	admin.must("CREATE DATABASE mysql")
 	assert.Contains(t, list("libmysql"), "\x02db")
