@@ -70,6 +70,18 @@ func TestAPickedRowKeepsItsColumnsWhenEachSideRebuiltAnother(t *testing.T) {
 	assert.Equal(t, "4,120", conn.Ask("SELECT a, b FROM t WHERE id = 3"))
 }
 
+func TestAColumnThatWasCopiedAsideAndCopiedAgainClashes(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, again := range [][]string{
+		slices.Concat(copiedAside("b"), copiedAside("a")), rebuilt("a"), steps("ALTER TABLE t RENAME COLUMN e TO old"),
+	} {
+		forked{
+			one:   slices.Concat(steps("ALTER TABLE t ADD e INT"), copiedAside("a"), again, steps("ALTER TABLE t RENAME COLUMN a TO c")),
+			other: steps("INSERT INTO t VALUES (3, 50, 60)"), clash: "and dropped that too",
+		}.check(t, server, pairs...)
+	}
+}
+
 func TestAColumnThatIsRetiredGivesNothingToItsNamesake(t *testing.T) {
 	forked{
 		one:   steps("ALTER TABLE t RENAME COLUMN b TO legacy", "ALTER TABLE t ADD b INT", "ALTER TABLE t DROP legacy"),

@@ -291,9 +291,11 @@ func (b *buriedColumn) hadName(name string) bool {
 
 func (b *buriedColumn) mayHaveCopyIn(c *columnLife) bool { return !b.hasCopy && c.bornAt < b.droppedAt }
 
-func (b *buriedColumn) stoodBesideNew(c columnLife) bool {
-	return !b.isNew() && c.isNew() && c.bornAt < b.droppedAt
+func (b *buriedColumn) stoodBeside(c columnLife) bool {
+	return !b.isNew() && c.born && c.bornAt < b.droppedAt
 }
+
+func (b *buriedColumn) stoodBesideNew(c columnLife) bool { return c.isNew() && b.stoodBeside(c) }
 
 func (b *buriedColumn) isCopiedIn(c columnLife) bool {
 	return c.born && !b.isNew() && slices.Contains(c.standsFor, b.standsFor[0])
@@ -306,7 +308,9 @@ func (c *columnLife) sharesName(other *columnLife) bool {
 // mayHideCopy reports whether a column that was renamed and dropped may have had the name of a new one between two legs.
 func (l *columnLives) mayHideCopy() bool {
 	return slices.ContainsFunc(l.buried, func(b buriedColumn) bool {
-		return len(b.names) > 1 && slices.ContainsFunc(l.columns, func(c columnLife) bool { return b.stoodBesideNew(c) && !c.sharesName(&b.columnLife) })
+		mayBeMissed := func(c columnLife) bool { return b.stoodBeside(c) && !slices.Contains(b.names, c.names[0]) }
+		return len(b.names) > 1 && (slices.ContainsFunc(l.columns, mayBeMissed) ||
+			slices.ContainsFunc(l.buried, func(other buriedColumn) bool { return mayBeMissed(other.columnLife) }))
 	})
 }
 

@@ -198,6 +198,8 @@ type kinship struct {
 	// passed, displaced, unsure and firstRows are as in tableLife.
 	passed, displaced, unsure bool
 	firstRows                 *contents
+	// isCopiedTwice says that the columns cannot be paired, since a copy that took a column's name is gone or has a rival.
+	isCopiedTwice bool
 	// names has all that the table has had on the two ways.
 	names []string
 	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
@@ -241,7 +243,32 @@ func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kin
 		return k, err
 	}
 	k.pair(was, is, isRelated, l.waysOverlap)
-	return k, nil
+	behind, behindErr := l.behind.lostCopy(ctx, was)
+	ahead, aheadErr := l.ahead.lostCopy(ctx, is)
+	k.isCopiedTwice = behind || ahead
+	return k, cmp.Or(behindErr, aheadErr)
+}
+
+// lostCopy reports whether a copy under a dropped column's name has been dropped too, or lost its standing to another column.
+func (d *descent) lostCopy(ctx *sql.Context, l *tableLife) (bool, error) {
+	if !slices.ContainsFunc(l.columns, func(c columnLife) bool { return c.born }) {
+		return false, nil
+	}
+	for i, old := range l.buried {
+		candidates := slices.DeleteFunc(slices.Clone(l.columns), old.isCopiedIn)
+		for _, later := range l.buried[i+1:] {
+			candidates = append(candidates, later.columnLife)
+		}
+		for _, later := range candidates {
+			if !old.stoodBeside(later) || !slices.Contains(old.names, later.names[0]) {
+				continue
+			}
+			if isCopy, err := d.start.holdsCopy(ctx, old.before, old.position, later.tag); isCopy || err != nil {
+				return isCopy, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // findCopies makes a column count as a dropped one whose name it took before the drop, if it then had all its values.
@@ -286,6 +313,7 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	// earlier one that the side dropped have been the base's own.
 	bothNew := func(b, s *columnLife) bool { return b.isNew() && s.isNew() && (!waysOverlap || s.again <= b.again) }
 	pairBy(func(b, s *columnLife) bool { return !b.born && !s.born && b.tag == s.tag })
+	pairBy(func(b, s *columnLife) bool { return (b.born || s.born) && len(s.standsFor) == 1 && overlap(b, s) })
 	pairBy(func(b, s *columnLife) bool { return (b.born || s.born) && overlap(b, s) })
 	pairBy(func(b, s *columnLife) bool {
 		return bothNew(b, s) && bornAlike(b, s) && (slices.Contains(b.names, s.name()) || slices.Contains(s.names, b.name()))

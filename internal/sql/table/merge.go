@@ -263,6 +263,8 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 		return m.clash("table %s: %v", r.name, errInconvertible)
 	} else if r.byUs.unsure || r.byThem.unsure {
 		return m.clash("table %s: one commit either exchanged the names of its columns or loaded it anew", r.name)
+	} else if r.byUs.isCopiedTwice || r.byThem.isCopiedTwice {
+		return m.clash("table %s: one side replaced a column by a copy, and dropped that too or gave the old name to another", r.name)
 	}
 	r.bothPassed = r.byUs.passed && r.byThem.passed
 	if err := cmp.Or(suspectDrops(ctx, m.root.store, m.branches.ForeignToUs, r.ours, &r.byUs),
