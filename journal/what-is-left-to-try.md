@@ -20,7 +20,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 - unmarked-revert-tells-too-little: a real partial fix. Reading the past of every unmarked revert of a write is untried.
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
-- rarest-spellings-differ, lossless-retyping-refuses-edits and reverted-rebuild-clashes-needlessly: no fix was tried.
+- rarest-spellings-differ, column-copied-twice-clashes, lossless-retyping-refuses-edits and reverted-rebuild-clashes-needlessly: no fix was tried.
 - voter-lags-in-storm-at-size: it was not traced, and has no test. Run its storm on 49fb151c first.
 
 ## The argument holds

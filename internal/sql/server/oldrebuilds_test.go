@@ -88,3 +88,13 @@ func TestAColumnThatARenamedRevertOfARebuildRestoresLosesNoValue(t *testing.T) {
 	c.must(renamed("w", "y"))
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
 }
+
+func TestADeleteMergesAcrossAColumnThatWasCopiedTwice(t *testing.T) {
+	copied := []string{renamed("v", "old"), "ALTER TABLE t ADD v INT", "UPDATE t SET v = old", "ALTER TABLE t DROP old"}
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must(slices.Concat([]string{forked, "DELETE FROM `db/edit`.t WHERE id = 2", "INSERT INTO t VALUES (3, 30)"}, copied, copied)...)
+	answer := c.ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "column-copied-twice-clashes", "and dropped that too", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge successful")
+	})
+}
