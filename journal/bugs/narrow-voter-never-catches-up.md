@@ -14,4 +14,4 @@ left the voter 28 entries behind after 100 s; with single entries and no overtak
 
 **Test.** `TestABacklogGoesNoFasterThanANarrowLinkCarriesIt` in `internal/primary/consensus`.
 
-**Cost.** A backlog starts at 256 kB for each round trip, and doubles. It stays there for a voter whose disk takes over a second to acknowledge.
+**Cost.** A backlog starts at 256 kB for each round trip, and doubles. The first form of the window [starved a voter with a slow disk,](slow-disk-voter-never-catches-up.md) and [stalled one behind a silent link.](busy-voter-stalls-at-cut-link.md)

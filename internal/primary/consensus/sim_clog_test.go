@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 // A narrow link has a queue. If a voter sends again what still waits there, the queue grows faster than it drains.
@@ -161,4 +163,34 @@ func TestABusyVoterGoesOnSoonAfterItsLinkToTheLeaderFails(t *testing.T) {
 				"%+v, seed %d: %s", c, seed, w.describe())
 		}
 	}
+}
+
+// readAfterBacklog reports whether a voter with a slow disk reads in time, long after it missed 4 s of 400 kB of writes a second.
+func readAfterBacklog(t *testing.T, seed uint64, sync time.Duration, bytesPerSecond int) bool {
+	w := electedWorld(seed, scenario{filler: 20 << 10, keepsLog: true})
+	w.latency = time.Nanosecond // so that messages keep their order
+	leader := w.leader()
+	slow := w.others(leader)[0]
+	w.slowDown(slow, 0, bytesPerSecond)
+	leader.every(50*time.Millisecond, func() { leader.swap(false) })
+	slow.slowSync = sync
+	w.restart(slow, 4*time.Second)
+	link := w.slow[[2]string{leader.name, slow.name}]
+	clogged := w.runUntil(50*time.Second, func() bool { return link.busyUntil-w.now > queuePatience })
+	require.False(t, clogged, "%s: %s", sync, w.describe())
+	read := slow.read()
+	return w.runUntil(5*time.Second, func() bool { return read.done })
+}
+
+func TestAVoterWithASlowDiskCatchesUpWithManyWrites(t *testing.T) {
+	const ms, wide, narrow = time.Millisecond, 100 << 20, 570 << 10
+	for seed := range uint64(2) {
+		require.True(t, readAfterBacklog(t, seed, 700*ms, narrow), "seed %d", seed)
+		require.True(t, readAfterBacklog(t, seed, 1300*ms, wide), "seed %d", seed)
+		require.True(t, readAfterBacklog(t, seed, 1800*ms, wide), "seed %d", seed)
+	}
+	isInTime := readAfterBacklog(t, 0, 2500*ms, wide)
+	knownbug.Open(t, "voter-lags-in-storm-at-size", "the read is late", func(t require.TestingT) {
+		require.True(t, isInTime, "the read is late")
+	})
 }
