@@ -200,5 +200,6 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-links](leads-links.md): leads on delivery between nodes
 - [leads-values](leads-values.md): leads about SQL's answers
 - [the-last-check-of-the-fixes](the-last-check-of-the-fixes.md): storms, upgrades and scripts on the mended program, with the runs that failed
+- [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): repeated runs of the packages' tests, and the causes of those that failed
 - [results-of-earlier-releases](results-of-earlier-releases.md): what the storms gave before
 - [what-is-left-to-try](what-is-left-to-try.md): what is left to try

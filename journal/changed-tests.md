@@ -779,3 +779,27 @@ A third such reading. No seed or limit was loosened, and all were as strict but 
 | `TestPiecesOfTwoJournalsAreNotJoined` | It [holds back only the second piece](tests-that-fail-now-and-then.md) | The journal is still replaced between the first piece and the second. The third has only padding in either journal |
 | `TestPathsThatShareAnUplinkDoNotOverflowIt` | The paths [begin a microsecond apart](tests-that-fail-now-and-then.md) | The limits are the same. It tries one order of the packets. One that misses the limit is [an expected failure](bugs/path-keeps-small-share-of-uplink.md) |
 | The planted bug "ignore a protection" | It is planted [in both layers](bugs/planted-protection-is-caught-by-chance.md) | It asks what it did before the second layer came. The storms race eight deletes with each protection, and not one |
+
+A model-run reading, apart from the authors, judged each change up to 6533e783. No seed or limit of an assertion was loosened.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestPathsThatShareAnUplinkDoNotOverflowIt` | The paths begin a microsecond apart, in one order | **Weaker, and the test was not wrong.** With the same gap and seeded orders, 2 of 53 seeds miss the limit of 289 ms every time, at 290 and 299 ms. That hid the product's unequal shares, which cost only time. One such order is now an expected failure, `TestPathsThatShareAnUplinkFillItInAnyOrder` |
+| The planted bug "ignore a protection" | It is planted in both layers | Justified, but easier to catch: it no longer shows that a storm catches the race. It hides no fault, and two tests in `internal/model/access` fail if only the later layer is removed |
+| The storms' protections | Eight deletes race with each, and not one | Stricter. Each delete is judged as the one was. A round needs eight branches first, so a fault can end it sooner |
+| `TestARollingRestartBehindTheExampleBalancerLosesNoConnection` | Checks every 1 s and a notice of 10 s, not 200 ms and 2 s | Justified. The test had also cut the check's timeout to 200 ms, which nothing promises. Still no statement may fail. As before, the notice is ten checks long, and the default is seven |
+| `TestPiecesOfTwoJournalsAreNotJoined` | It holds back only the second piece | Justified, as the test blocked itself, and as strict. But both forms pass 20 of 20 runs with the comparison of the pieces' overlap removed. `TestADownloadEndsAtAPieceOfAnotherVersion` now tests that |
+| `TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts` | It lost the revert of a revert | That case still passed, so nothing was hidden. It has it again |
+| `TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond` | An expected failure became an assertion, with three more histories | Stricter |
+| `TestTheDoubtOfASlowClockOutlastsARestartWhileItsFollowerIsSilent` | An expected failure became an assertion, over two restarts | Stricter |
+| `TestAnUndoOfOneUserListsWhatMayBeACopyOfACommitThatAPromotionGaveUp` | A later commit must now be listed, and an earlier one must not | Justified. It had asserted the bug, and the list is still exact |
+| `TestAnOnlyPrimaryServesWhileNobodyNeedsItsDamagedEntry` | It also runs with a relay, and waits for that before the stop | Stricter. Alone, there is nobody to wait for |
+| `TestAnArchiveThatMayNotDialTheRelaysGetsTheirHistoryThroughThePrimary` | It also runs behind a firewall | Stricter. The old case is unchanged |
+| `TestTheRarestSpellingsAreMySQLs` | Three more expected failures, and an index on its table | As strict. Each names its wrong answer |
+| `migratedalike.txt` and `TestValuesFollowTheirColumnsThroughAnyMigration` | Four more scripts, and two more migrations | Stricter |
+| `TestARelayThatIsBehindTheStartOfAVotersLogMustBeAskedAgain` | New since 55d2a0c8, and then reversed: the relay says "not yet", and not that it has nothing | Justified. It had asserted a fix that lost history and was undone. The bug that returned is an expected failure |
+| `TestADumpToolThatCannotListTheTablesFailsWhereItLooks` | New since 55d2a0c8, and then given two more statements | Stricter |
+| Fixtures in `donors_test.go`, `salvage_test.go`, `identity_test.go`, `mergehistory_test.go`, `protocol_test.go`, `undo_test.go`, `choose_test.go`, `foldeddoubts_test.go` and `limits_test.go` | Split or widened for new tests | As strict. The old tests do what they did |
+
+Another such reading found the lines that `lossy_test.go`, `promotion_test.go`, `available_test.go` and `damage_test.go` have lost since 49fb151c as
+strict, and so too the pause between the two sides of a scripted merge.

@@ -1,7 +1,7 @@
 # The last check of the fixes
 
-[The promises](../docs/promises.md#the-result) have the counts. The storms ran at `6290ba6a`, side by side on one machine, each on its own cores but on one disk. The only later change to the
-program is one line, about an `ENUM` in a formula. The scripts and the last upgrades had it.
+[The promises](../docs/promises.md#the-result) have the counts. The storms ran at `6290ba6a`, side by side on one machine, each on its own cores but on one disk. The scripts and the last
+upgrades also had one later line, about an `ENUM` in a formula. Over 30 more bugs were fixed after `55d2a0c8`. Of the long runs, only `TestStorm` at size was repeated for those.
 
 **The three failures at size** (`TestALaggingRelayAnAbsenceAndACycleTogether -full`) passed, and all 249 disks verified. **`TestStorm` at size** [failed on availability,](bugs/voter-lags-in-storm-at-size.md)
 twice. So did [the storm of disk faults.](bugs/failing-disk-delays-big-commit.md) The storm on a narrow line was not repeated.
@@ -24,3 +24,4 @@ Three more, with their data in memory, passed: with the primaries stopped, kille
 `MIN` and `MAX` of an indexed `ENUM` go by number there, and an integer equals 9.99 under an outer join.
 
 **The search has not run dry.** The three last independent, model-run tests found 22 bugs, and four tests of their fixes found 27 more, most of them brought by those fixes.
+Three more tests then found 16, and four tests of those fixes 17, eight of them brought or widened by the fixes.

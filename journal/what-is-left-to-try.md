@@ -21,7 +21,8 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - unmarked-revert-tells-too-little: a real partial fix. Reading the past of every unmarked revert of a write is untried.
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
 - rarest-spellings-differ, column-copied-twice-clashes, lossless-retyping-refuses-edits and reverted-rebuild-clashes-needlessly: no fix was tried.
-- voter-lags-in-storm-at-size: it was not traced, and has no test. Run its storm on 49fb151c first.
+- voter-lags-in-storm-at-size: two partial fixes. A voter drops the entries that come while one write takes over 2 s. Keeping them, or applying committed entries before they are on its own disk, is untried.
+- null-column-copied-then-renamed-loses-value and mysqldump-refuses-all-databases: no fix was tried.
 
 ## The argument holds
 
@@ -44,3 +45,12 @@ These come from independent, model-run tests of the fixes.
 - Equal tables without a key clash if their migration both deleted and edited rows.
 - A slow clock that is slewed right moves the boot clock too, so a lone primary may take its doubt back. That was only read.
 - A promotion drops a source of the old log that gives nothing for 5 s. That was only read.
+- Generators of random histories still flag some merges as wrong: 7 of 2,260 in one, and more in histories that Dolt or 49fb151c wrote. Few were read, and the model is at fault in some. One, with nested reverts of ranges by Dolt, was refused at 55d2a0c8.
+- A merge across four of Dolt's reverts of an empty column's drop takes 0.8 s on a long history, where it took under 0.05 s. Each reads the past again.
+- `TestLossyStorm` broke "available" once in nine runs, on overloaded cores. Two followers waited 10 s for a new leader's chunks. Three runs of the same schedule on free cores passed.
+- An only primary with old damage in its log exits at `gc --full`, or when a new node copies that log. 49fb151c does so too.
+- A promotion with little room keeps the oldest deleted commits, and does not say that it drops the newest.
+- `dolt clone --single-branch` from a served directory that was still filling in fails if any other branch lacks its commit.
+- `verify --data` cannot check a backup on a read-only mount. That was seen once.
+- A follower whose only upstream is a full voter holds the floor, so that voter's copy does not fit. Both were still stale after 75 s.
+- In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.

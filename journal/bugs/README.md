@@ -818,6 +818,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 1 | fixed | [A slow lone primary that first meets other voters still gives the wrong past](added-voters-leave-slow-past-trusted.md) |
 | 1 | fixed | [A subquery's alias took the references to an outer one in another case](alias-case-captures-outer-table.md) |
+| 1 | fixed | [A merge loses an edit after both sides ran one migration to a type that rounds](alike-narrowing-loses-edit.md) |
+| 1 | fixed | [After both sides rename and rebuild a table alike, a merge brings back deleted rows](alike-rename-and-rebuild-revives-rows.md) |
 | 1 | fixed | [After the same change of a key's type on both sides, a merge brings back deleted rows](alike-retyped-key-revives-deletes.md) |
 | 1 | fixed | [After a revert's message is amended, a merge writes into the wrong column](amended-revert-forgets-added-column.md) |
 | 1 | fixed | [A backlog of scattered updates fills a voter's disk for good](backlog-fills-voter-for-good.md) |
@@ -832,6 +834,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A cascade misses a child that was added meanwhile, if the key of its parent is used again](cascade-misses-racing-child.md) |
 | 1 | fixed | [After an amend, every pass filled the disk and failed](collection-inflates-deltas.md) |
 | 1 | fixed | [A column called `@id` is read in the place of the variable @id](column-captures-user-variable.md) |
+| 1 | fixed | [A merged new row has one column's value in another, after columns were replaced by copies](column-copied-twice-crosses-values.md) |
 | 1 | fixed | [A primary that is put back from a copy serves without the follower that has more](copied-primary-stops-waiting.md) |
 | 1 | fixed | [A copy took twelve times the room of its source, so an emptied voter never fitted again](copy-outgrows-its-source.md) |
 | 1 | fixed | [An archive lost an import for good after its link was down for 20 s](cut-link-releases-archives-hold.md) |
@@ -850,6 +853,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A foreign key that has been dropped still deletes children](dropped-foreign-key-still-cascades.md) |
 | 1 | fixed | [A loaded dump has other checks and views, or stops at a zero byte](dump-changes-carriage-returns.md) |
 | 1 | fixed | [A loaded dump has lost the CR of a formula or a default](dump-drops-carriage-return.md) |
+| 1 | fixed | [`mysqldump --all-databases` writes no database, and ends with success](dump-of-all-databases-is-empty.md) |
 | 1 | fixed | [A dump stops at the '' that INSERT IGNORE has stored in an ENUM](dump-of-empty-enum-does-not-load.md) |
 | 1 | fixed | [A dump stops at the first VECTOR](dump-of-vector-does-not-load.md) |
 | 1 | fixed | [A merge loses a delete if both sides dropped the column that told two rows apart](equal-keyless-tables-lose-a-delete.md) |
@@ -858,12 +862,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [Consumers that catch up with the feed kill the node](feed-consumers-kill-node.md) |
 | 1 | fixed | [A write just after a lone primary's start escapes the doubt of its fast clock, and `undo` goes too far](first-write-escapes-clock-doubt.md) |
 | 1 | fixed | [One flipped bit in the milestone halts a sound voter](flipped-milestone-halts-voter.md) |
+| 1 | fixed | [A new row's value lands in another column if one old commit reused a column's name and rebuilt the table](folded-rebuild-crosses-columns.md) |
 | 1 | open | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
 | 1 | fixed | [A pattern does not forget a listed replica that was readmitted while it was down](forget-pattern-misses-readmitted.md) |
 | 1 | fixed | [A relay that a branch had outgrown stayed full and stale after its delete](full-relay-never-recovers.md) |
 | 1 | fixed | [One amend made a full replica drop all of main, and its promotion then deleted main](full-replica-drops-amended-branch.md) |
 | 1 | fixed | [A grant on a database opens its dropped namesake](grant-opens-dropped-database.md) |
 | 1 | fixed | [A holder that opens a snapshot itself is not told that the leader missed its lock](holders-snapshot-hides-missed-lock.md) |
+| 1 | fixed | [A promoted primary never asks a lagging relay again for its history](lagging-relay-is-never-asked-again.md) |
 | 1 | fixed | [A replica's promotion resyncs a lagging relay that missed a short-lived branch](lagging-relay-loses-history-in-promotion.md) |
 | 1 | fixed | [A delete beat an edit whose value later became the default](later-default-lets-delete-beat-edit.md) |
 | 1 | fixed | [A latin1 client's introduced text was recoded twice](latin1-client-recodes-introduced-text.md) |
@@ -878,8 +884,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
 | 1 | fixed | [An open transaction escapes a new foreign key](new-foreign-key-is-skipped.md) |
 | 1 | fixed | [The promotion of a new replica makes a relay erase the only copy of the history](new-replicas-promotion-erases-history.md) |
+| 1 | open | [A merged new row loses its value if a column of only NULLs was replaced by a copy, and renamed](null-column-copied-then-renamed-loses-value.md) |
 | 1 | fixed | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
+| 1 | fixed | [After 49fb151c's revert of a rebuild and a swap of names, a new row's values change columns](old-revert-of-rebuild-and-swap-crosses-columns.md) |
 | 1 | fixed | [A reload that 49fb151c reverted makes a once-renamed column count as a new one](old-revert-of-reload-loses-renamed-column.md) |
+| 1 | fixed | [A new row loses a value if 49fb151c squashed a rebuild of its table beside a column's rename](old-squash-of-rebuild-loses-renamed-column.md) |
 | 1 | fixed | [Open transactions with long texts kill a primary](open-transactions-kill-primary.md) |
 | 1 | fixed | [Two seeds overlap, and `restore` gives the older](overlapping-seeds-take-restore-back.md) |
 | 1 | fixed | [A dump stops at the greatest FLOAT, a zero byte in a default, or a backquote in a check](own-dump-does-not-load.md) |
@@ -888,6 +897,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A backup of a moment before the upgrade readmits forgotten names](past-seed-readmits-forgotten.md) |
 | 1 | fixed | [A voter that awaits an import runs out of memory](patches-exhaust-voters-memory.md) |
 | 1 | fixed | [A pick or a revert misses a column that one commit of Dolt's dropped and added again](pick-misses-dolts-emptied-column.md) |
+| 1 | fixed | [A row that is picked back across one commit of Dolt's loses the value of a renamed column](pick-over-dolts-rebuild-loses-value.md) |
 | 1 | fixed | [A cherry-pick wrote a value into another column](pick-writes-into-other-column.md) |
 | 1 | fixed | [A picked rename of a scratch table discarded that table](picked-swap-loses-column.md) |
 | 1 | fixed | [After a power loss a voter takes its next start for its first, and waits for no follower](power-loss-makes-a-first-start.md) |
@@ -906,6 +916,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [After a revert of a range, a merge drops the values of a column that is there](range-revert-loses-renamed-column.md) |
 | 1 | fixed | [A revert is taken to bring back the wrong one of two columns of one name](range-revert-revives-wrong-column.md) |
 | 1 | open | [Shapes that db34dfc or an earlier release loaded as MySQL's raw bytes stay mirrored](raw-shapes-stay-mirrored.md) |
+| 1 | fixed | [With several voters left, `voter add` of a removed primary's name revives a token that was refused as ended](readded-voter-revives-ended-token.md) |
 | 1 | open | [Followers that lag vouch for a primary whose disk was rolled back](reboot-witnesses-lag.md) |
 | 1 | fixed | [A new relay counts as whole before it has the history](relay-is-whole-without-its-history.md) |
 | 1 | fixed | [Whoever has a relay's key can give its followers a false history](relay-key-forges-history.md) |
@@ -914,14 +925,18 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A removed admin takes all data from a node that is cut off](removed-admin-exports-stale-node.md) |
 | 1 | fixed | [A merge lost the values of a column that was renamed and then reloaded](rename-then-reload-loses-merged-values.md) |
 | 1 | fixed | [A merge lost the values of a column that was rebuilt and then renamed](renamed-copy-loses-merged-values.md) |
+| 1 | fixed | [A new row loses its value if a column was renamed, and later replaced by a copy](renamed-then-copied-column-loses-value.md) |
 | 1 | fixed | [A foreign key that a merge renumbered comes back after its drop](renumbered-key-outlives-its-drop.md) |
 | 1 | fixed | [A voter that repairs a chunk while its links stall hangs for good](repair-deadlocks-voter.md) |
 | 1 | fixed | [Replacing a lost voter stops the group if another has a wrong byte in its old log](replace-empties-second-voter.md) |
 | 1 | fixed | [A statement that is run again stores its row under an older key than the row that it read](rerun-takes-older-key.md) |
 | 1 | fixed, and never released | [A voter that restarts in its backlog never catches up](restart-in-backlog-strands-voter.md) |
 | 1 | fixed | [A mirror follows a restore that its source collects at once](restore-then-gc-followed.md) |
+| 1 | fixed | [The doubt that a lone primary resumes outvotes a running follower](resumed-doubt-outvotes-live-follower.md) |
 | 1 | fixed | [A voter that was replaced counts towards the half that lets a promotion skip joined replicas](retired-voter-vouches-for-promotion.md) |
+| 1 | fixed | [A revert of 49fb151c's revert of a reload makes a merge drop a renamed column's value](revert-of-old-revert-of-reload-loses-column.md) |
 | 1 | fixed | [After a revert of renames and a DROP TABLE, a merge moves values to another column](reverted-drop-swaps-columns.md) |
+| 1 | fixed | [After the revert of a rebuild and a `DROP COLUMN`, a merge drops a new row's value](reverted-rebuild-and-drop-loses-column.md) |
 | 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
 | 1 | fixed | [Run as root, `promote` takes a service account's restored volume for a survivor](root-promotion-keeps-revoked-token.md) |
 | 1 | fixed | [Damage to an archive's refs, log or index makes its past unreadable](rot-in-refs-or-log-loses-archives-past.md) |
@@ -934,10 +949,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A shape was said to be stored in a `VARCHAR` that is too short](shape-in-varchar-unmeasured.md) |
 | 1 | fixed | [A roll call that arrives late forgives a worker that read past the lock](slow-link-forgives-torn-dump.md) |
 | 1 | fixed | [One client that pauses disarms `memory_limit`](slow-reader-disarms-memory-limit.md) |
+| 1 | fixed | [`promote` fills a sound replica's disk with deleted commits](sound-replicas-promotion-fetches-deleted.md) |
 | 1 | fixed | [A squash, a picked range or an amend forgets that Dolt emptied a column](squash-forgets-dolts-emptied-column.md) |
 | 1 | fixed | [A stored `CASE kind WHEN 'strasse'` does not match 'straße'](stored-case-misses-equal-text.md) |
 | 1 | fixed | [A large id that is sent as a text matches its neighbours in a computed BIGINT](text-id-deletes-its-neighbours.md) |
 | 1 | fixed | [After the promotion of a replica with little room, an archive lost deleted branches that a relay had](tight-promotion-ends-archives-hold.md) |
+| 1 | fixed | [After the promotion of a new replica with little room, an archive is resynced within its hold](tight-quick-promotion-resyncs-archive.md) |
 | 1 | fixed | [A TIME parameter is stored in a DATETIME as a date](time-parameter-is-stored-as-date.md) |
 | 1 | fixed | [A token outlives its maker's password, if that changes in a restart](token-outlives-new-password.md) |
 | 1 | fixed | [A full replica pruned no log, so branch churn took its last block](tombstones-fill-replica-for-good.md) |
@@ -955,6 +972,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`voter add` of the lost primary's name revives a token that ended with its maker's password](voter-add-revives-ended-token.md) |
 | 1 | fixed | [After a plain `UPDATE` in Dolt, a merge with a winner leaves out the other side's new rows](winner-drops-new-rows-after-dolt-update.md) |
 | 1 | fixed | [A worker on another node that takes a read lock of its own escapes the roll call](workers-own-lock-hides-torn-dump.md) |
+| 2 | open | [After a promotion an archive waits for a relay that is as far behind](archive-waits-for-its-own-follower.md) |
 | 2 | fixed | [After a restore, `AS OF` and `seed --at` a time in the lost stretch give the older state](as-of-answers-for-lost-time.md) |
 | 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
 | 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
@@ -1006,6 +1024,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [The function `dolt_log` gives its dates in UTC](log-function-ignores-zone.md) |
 | 2 | fixed | [The times of commits and entries ignored the session's zone](log-times-ignore-zone.md) |
 | 2 | fixed | [A replica's snapshot hangs if its relay vanishes with its question to the primaries](lost-question-stalls-snapshot.md) |
+| 2 | fixed | [A dump is empty if its node goes stale just before `SHOW TABLES LIKE '%'`](mariadb-dump-listing-is-unguarded.md) |
 | 2 | fixed | [An `ENUM` or a `SET` is compared with a constant date or time by its number](member-beside-date-goes-by-number.md) |
 | 2 | fixed | [A mirror drops the last copy of a commit that its source's promotion gave up](mirror-follows-promotions-setback.md) |
 | 2 | fixed | [A condition on a float's text misses a row of a `UNION`](moved-condition-respells-float.md) |
@@ -1026,6 +1045,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
 | 2 | fixed | [A prepared statement's literals take the collation of each run](prepared-literal-follows-set-names.md) |
 | 2 | fixed | [A preview showed values under the wrong columns](preview-shifts-columns.md) |
+| 2 | fixed | [A promoted node with one wrong byte in an old entry exits at every start, if the cluster has a relay](promoted-primary-exits-on-old-damage.md) |
 | 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
 | 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
 | 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
@@ -1051,6 +1071,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [One stalled disk stops the group, if another voter is taking a snapshot from it](snapshot-from-stalled-leader-stops-group.md) |
 | 2 | fixed | [What was written during a voter's snapshot fills its disk, and it stays stuck](spool-fills-voter-for-good.md) |
 | 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
+| 2 | fixed | [A dump at a stale node is empty, and ends with success](stale-node-dumps-nothing.md) |
 | 2 | fixed | [`restore` waits for ever for a bucket that stalls](stalled-bucket-hangs-restore.md) |
 | 2 | fixed | [When the leader's disk and another stall, every node refuses all reads](stalled-leader-gives-up-all-reads.md) |
 | 2 | fixed | [A stalled leader hands over although the third voter is empty or full, and all reads end](stalled-leader-hands-over-beside-empty-voter.md) |
@@ -1065,6 +1086,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
 | 2 | fixed | [`undo --by` misses a squash or a pick into a table that was altered](undo-by-misses-copy-after-alter.md) |
 | 2 | fixed | [`undo --by` overlooks the commits of a branch's first push](undo-by-misses-pushed-branch.md) |
+| 2 | fixed | [After the promotion of a replica with little room, `undo --by` missed a squash that a clone pushed](undo-by-misses-pushed-squash-after-promotion.md) |
 | 2 | fixed | [`undo --by` loses track of a branch that another renames or rewords](undo-by-misses-renamed-reset.md) |
 | 2 | fixed | [After the promotion of a replica with little room, `undo --by` silently missed a squash](undo-by-misses-squash-after-promotion.md) |
 | 2 | fixed | [After a promotion, `undo --by` misses a later squash of a ref that has a copy](undo-by-misses-squash-of-a-squash.md) |
@@ -1076,6 +1098,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Undoing the delete of a branch stops inserts into main's new table](undo-of-branch-uses-up-new-counter.md) |
 | 2 | fixed | [Undoing a table's drop and re-creation loses its counter's ceiling, and a promotion generates keys twice](undo-over-remade-table-loses-ceiling.md) |
 | 2 | fixed | [`undo` brings back a counter's old gaps, so values are generated twice](undo-revives-counters-gap.md) |
+| 2 | fixed | [A dump of a served directory that was still filling in is empty, and ends with success](unfinished-backup-dumps-nothing.md) |
 | 2 | fixed | [Fixes to queries change the formulas of older tables](upgrade-changes-stored-formulas.md) |
 | 2 | fixed | [During an upgrade, `wait` passes without a joined replica that still answers](upgrade-hides-joined-replica-from-wait.md) |
 | 2 | fixed | [A new view changes its rows with `ADD COLUMN` if an alias has no `AS`](view-alias-without-as-rebinds.md) |
@@ -1084,6 +1107,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
 | 2 | fixed | [`wait` passes without a joined replica whose `max_staleness` was raised while it was cut off](wait-misses-loosened-replica.md) |
 | 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
+| 2 | fixed | [An archive that cannot reach another relay loses what a promoted replica left there](walled-archive-never-asks-through-primary.md) |
 | 2 | fixed | [A serializable statement that read all branches ran 64 times while writers waited](watched-branch-list-stalls-writers.md) |
 | 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
 | 3 | fixed | [A voter rests for a minute after its disk has room again](a-voter-rests-though-it-has-room.md) |
@@ -1092,23 +1116,28 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A column under an alias names no table, so a driver cannot write it back](aliased-result-has-no-origin.md) |
 | 3 | fixed | [A merge is refused if both sides narrowed a column alike](alike-narrowing-is-refused.md) |
 | 3 | fixed | [After an amend, a resync downloaded the whole database](amend-makes-resync-copy-all.md) |
+| 3 | fixed | [An archive that stopped in the middle of a copy cannot be served](archive-in-mid-copy-cannot-be-served.md) |
 | 3 | fixed | [A write that is set aside loses its author](aside-drops-author.md) |
 | 3 | fixed | [A search fails over a virtual column that it does not read](audit-computes-other-columns.md) |
 | 3 | fixed | [An autocommit `INSERT` generates a key that another branch had been given before](autocommit-generates-taken-key.md) |
 | 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
 | 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
+| 3 | fixed | [The test of a rolling restart behind a balancer fails on a busy machine](balancer-test-drops-busy-node.md) |
 | 3 | fixed | [`BIT_OR`, `BIT_AND`, `BIT_XOR` and `JSON_OBJECTAGG` fail with `OVER`](bit-aggregates-refuse-windows.md) |
 | 3 | fixed | [The test of the brake fails now and then](brake-test-lets-its-relay-fall-silent.md) |
 | 3 | fixed | [Rot in a bucket is shared by every later backup](bucket-rot-unnoticed.md) |
+| 3 | fixed | [A busy voter refuses requests for seconds after its link from the leader falls silent](busy-voter-stalls-at-cut-link.md) |
 | 3 | fixed | [One scan at a relay shortened the whole cluster's history](cache-cuts-clusters-history.md) |
 | 3 | fixed | [A cascade of exactly 15 levels ends otherwise than in MySQL](cascade-depth-differs.md) |
 | 3 | fixed | [A local cluster that was just closed can be refused as running already](closed-cluster-stays-locked.md) |
 | 3 | open | [Data crosses a full link more often than it must, while reads wait for it](cold-read-outlasts-full-link.md) |
 | 3 | fixed | [A collection on the primary failed an `undo` from an archive](collection-fails-undo-from-archive.md) |
+| 3 | open | [A table clashes if one side replaced a column by a copy twice](column-copied-twice-clashes.md) |
 | 3 | fixed | [A transaction commits into a table that has replaced the one that it wrote](commit-lands-in-recreated-table.md) |
 | 3 | fixed | [A stuck consumer of the feed used up its replica's hold](consumer-uses-up-replicas-hold.md) |
 | 3 | fixed | [An open cursor goes on giving rows after their grant is revoked](cursor-outlives-grant.md) |
 | 3 | fixed | [A damaged node waits ten seconds before it copies afresh](damaged-node-drains-for-ten-seconds.md) |
+| 3 | fixed | [A follower that copies afresh after damage cannot borrow an upstream](damaged-replica-forgets-other-upstreams.md) |
 | 3 | fixed | [A far link that closes with a packet missing seems to end cleanly](datagram-close-drops-tail.md) |
 | 3 | fixed | [A panic in the work for one far link would end the node](datagrams-no-recover.md) |
 | 3 | fixed | [A text column is parsed again for each date in a list](date-parameters-scan-text-index.md) |
@@ -1118,7 +1147,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A dump loses the comment of a table with a virtual column](dump-drops-table-comment.md) |
 | 3 | fixed | [An election soon after a replica's orderly stop fails a sound dump](election-after-stop-fails-sound-dump.md) |
 | 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
-| 3 | open | [While one voter's disk stalls or fails, a big commit at another can take 20 s](failing-disk-delays-big-commit.md) |
+| 3 | fixed | [A big commit is refused while a quiet leader's disk stalls](failing-disk-delays-big-commit.md) |
 | 3 | fixed | [A push fails if a table has a check, and a virtual column whose formula fails](failing-formula-refuses-push.md) |
 | 3 | open | [Replicas whose first upstream is in another region take a copy each across that link](far-home-multiplies-the-copies.md) |
 | 3 | open | [After each start, the first search of an index under a Unicode collation reads all of it](first-search-reads-whole-index.md) |
@@ -1129,6 +1158,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
 | 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
 | 3 | fixed | [Sound nodes behind a full link go stale, and refuse reads](full-link-refuses-reads.md) |
+| 3 | fixed | [A relay whose disk is full of history cannot be promoted](full-relay-cannot-be-promoted.md) |
 | 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
 | 3 | fixed | [A lone primary goes on doubting its clock after the replica with the wrong one is gone](gone-replicas-clock-doubt-never-ends.md) |
 | 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
@@ -1141,6 +1171,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Unnamed foreign keys from one column to different tables clash in a merge](keys-to-other-parents-clash.md) |
 | 3 | open | [An index that a newer Dolt has ordered otherwise cannot be searched if it is too large to sort in memory](large-reordered-index-is-refused.md) |
 | 3 | fixed | [A latin1 client cannot write an accent into a table that has a binary column](latin1-text-refused-beside-bytes.md) |
+| 3 | open | [After both sides give a text another type, a delete or an edit of that column refuses the table](lossless-retyping-refuses-edits.md) |
 | 3 | fixed | [`undo --by` of a new change is refused while a promoted replica asks for old commits](lost-history-blocks-undo-by.md) |
 | 3 | fixed | [The search of a damaged archive tries each byte of a lost pack](lost-pack-slows-archives-opening.md) |
 | 3 | fixed | [A pack that had lost its end failed verify for ever, although its chunks were repaired](mended-pack-spoils-backups.md) |
@@ -1148,6 +1179,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A merge is refused if each side has added another foreign key without a name](merge-refuses-unnamed-keys.md) |
 | 3 | fixed | [A mirror follows its source's setback if the node that it asks still has the undone commit](mirror-of-a-relay-follows-setback.md) |
 | 3 | fixed | [A file that mixes LF and CRLF is refused, where the CR cannot be data](mixed-line-ends-fail-load.md) |
+| 3 | open | [MySQL's `mysqldump --all-databases` is refused](mysqldump-refuses-all-databases.md) |
 | 3 | fixed | [Of five voters, a big commit is refused if the first to have it also has a narrow link to the leader](narrow-donor-refuses-big-commit.md) |
 | 3 | fixed | [One narrow link, between the writer's voter and the leader, refuses a big commit that a majority has](narrow-link-to-leader-refuses-big-commit.md) |
 | 3 | fixed | [A voter whose link is a little faster than the writes never catches up](narrow-voter-never-catches-up.md) |
@@ -1157,6 +1189,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
 | 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
 | 3 | open | [After 49fb151c has reverted a swap of names and a `DROP TABLE`, an older branch clashes](old-revert-of-swap-and-drop-clashes.md) |
+| 3 | fixed | [A merge fails with an internal error after a rebuild in one commit, and a reload](old-revert-then-reload-panics.md) |
 | 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
 | 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
 | 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
@@ -1164,9 +1197,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A primary's start removes the record of one in another container](other-container-sweeps-memory.md) |
 | 3 | fixed | [A parameter beside an introduced literal is an illegal mix](parameter-ties-with-introducer.md) |
 | 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
+| 3 | fixed | [A new row clashes if a column had a dropped one's name for a while](passing-name-refuses-new-row.md) |
 | 3 | fixed | [A backup of a moment before the upgrade from 9cc68fa forgets that a database is a mirror](past-seed-drops-old-mirror.md) |
+| 3 | open | [Of paths that share an uplink, one can keep too small a share](path-keeps-small-share-of-uplink.md) |
 | 3 | fixed | [A sound voter refuses a read that waited through its start, or a pause](pause-uses-up-a-reads-patience.md) |
+| 3 | fixed | [The planted bug "ignore a protection" is caught only by chance](planted-protection-is-caught-by-chance.md) |
 | 3 | fixed | [With the primary down, a table lock at a replica fails if another connection of its program reads](pooled-table-lock-fails-in-outage.md) |
+| 3 | fixed | [`promote --dir` enrols a stopped node under the name of its directory](promote-enrols-directory-name.md) |
 | 3 | open | [A promoted new follower refuses the times just before its first entry](promoted-log-start-is-undated.md) |
 | 3 | fixed | [A promoted replica answers 410 for the log that it is copying](promoted-replica-says-pruned.md) |
 | 3 | fixed | [After a replica's promotion, followers tell a consumer to wait for a log that nobody has](promotion-leaves-feed-at-503.md) |
@@ -1186,6 +1223,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
 | 3 | fixed | [Clients that try again lock the admin out of a full node](retrying-clients-lock-admin-out.md) |
 | 3 | fixed | [A column that `dolt_revert -m` brings back counts as a new one](revert-with-message-makes-new-column.md) |
+| 3 | open | [A new row can clash needlessly after the revert of a rebuild and of other changes of columns](reverted-rebuild-clashes-needlessly.md) |
+| 3 | fixed | [A reverted rebuild makes a renamed table another one, and its merge is refused](reverted-rebuild-forgets-rename.md) |
 | 3 | fixed | [Three scripted merges that should clash succeed now and then](same-migration-makes-one-commit.md) |
 | 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
 | 3 | fixed | [A users file with the same size and time is not taken up](same-stamp-users-file-ignored.md) |
@@ -1193,10 +1232,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed, and never released | [`seed` fails on a node with many files, and calls the copy damaged](seed-runs-out-of-descriptors.md) |
 | 3 | fixed | [A served backup does not read its users file again](served-backup-keeps-removed-account.md) |
 | 3 | fixed | [A served backup refuses `AS OF` its own moment](served-backup-refuses-its-moment.md) |
+| 3 | fixed | [A read lock whose connection has ended still fails a reader](session-ends-in-steps.md) |
 | 3 | fixed | [A promotion's setback in one database pauses the mirrors of the others](setback-elsewhere-pauses-mirror.md) |
 | 3 | fixed | [A session that is shut out keeps its read lock](shut-out-session-keeps-read-lock.md) |
 | 3 | fixed | [Snapshots and dumps fail when the leader falls silent](silent-leader-fails-sound-dump.md) |
 | 3 | fixed | [The delays of slow couriers in a row add up](slow-couriers-add-up.md) |
+| 3 | fixed | [A voter whose disk takes over a second to sync never catches up with many writes](slow-disk-voter-never-catches-up.md) |
 | 3 | fixed | [Sound voters refuse reads while a leader on narrow links sends a huge entry](slow-leader-refuses-reads.md) |
 | 3 | fixed | [A replica that starts waits for a paused relay, although its other relay runs](slow-restart-unexplained.md) |
 | 3 | fixed | [An election that takes two terms fails the dumps that hold a lock](split-vote-fails-sound-dump.md) |
@@ -1210,7 +1251,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Two damaged voters of three wait for each other, and neither copies afresh](two-damaged-voters-never-mend.md) |
 | 3 | fixed, and never released | [Two loads at once are refused for memory](two-loads-get-3170.md) |
 | 3 | fixed | [A UDP socket that keeps failing takes a whole core, in silence](udp-read-spins.md) |
+| 3 | fixed | [With one commit really lost, `undo` passes a plan that it then refuses, and calls the wrong branch lost](undo-blames-branch-that-archive-has.md) |
 | 3 | fixed | [`undo --by` searches all branches for each new one](undo-by-scans-all-branches.md) |
+| 3 | fixed | [After a tight replica's promotion, `undo` refuses a branch that an archive has](undo-ignores-archive-after-tight-promotion.md) |
 | 3 | fixed | [One moment with a tight disk drops six of seven days of history](undo-window-collapses.md) |
 | 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
 | 3 | fixed | [Inserts under a unique prefix take ten times as long](unique-prefix-inserts-slow.md) |
@@ -1219,6 +1262,6 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | open | [A backlog of unsigned entries is sent again and again while the primaries are down](unsigned-backlog-is-sent-again-in-outage.md) |
 | 3 | fixed | [An upgraded replica below a late relay never takes an unsigned entry](unsigned-entry-stalls-late-replica.md) |
 | 3 | fixed | [If the leader dies just after `voter add` of a third voter, the other two elect nobody](voter-add-returns-before-others-count-it.md) |
-| 3 | open | [In a storm at full size, a sound voter falls behind and refuses requests](voter-lags-in-storm-at-size.md) |
+| 3 | open | [A voter with a very slow disk falls behind and refuses requests](voter-lags-in-storm-at-size.md) |
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
 | 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |

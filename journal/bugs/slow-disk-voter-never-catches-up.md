@@ -3,8 +3,7 @@
 - **Grade:** 3
 - **State:** fixed
 
-**Found by** the tracing of [a voter's lag in a storm,](voter-lags-in-storm-at-size.md) at f34dee62. It was shown in the simulator
-only. 49fb151c has no window, and so does not have it.
+**Found by** the tracing of [a voter's lag in a storm,](voter-lags-in-storm-at-size.md) at f34dee62. 49fb151c has no window, and so does not have it.
 
 **How it showed.** With syncs of 1.3 s and 400 kB of entries a second, a voter that had once missed 4 s of them answered no read in 30
 s. Without the window it took 1.4 s.
@@ -22,3 +21,7 @@ overtaking keeps the short span.
 
 **Tried and failed.** A span that takes in only one write left reads at 14 s for syncs of 1.3 s, and over 30 s for 1.8 s. With two they
 take 2.2 and 2.7 s, as without a window.
+
+**On real processes,** an independent, model-run test had 189 kB of writes a second, on a starved machine. With syncs of 1.3 s the voter
+answered after 5 to 15 s, and before the fix not in 42 s. With 0.7 s and a link of 1.15 to 1.3 times the writes, it keeps up in neither form,
+and now falls about twice as far behind. That is [still open.](voter-lags-in-storm-at-size.md)

@@ -1,17 +1,24 @@
-# In a storm at full size, a sound voter falls behind and refuses requests
+# A voter with a very slow disk falls behind and refuses requests
 
 - **Grade:** 3
 - **State:** open
 
 **Found by** `TestStorm` with 240 replicas and 40,000 branches, at 6290ba6a.
 
-**How it showed.** For about 8 s, a voter that no fault had struck said that it had not caught up with the leader. That failed 15 of
-242,088 reads and 46 of 43,355 writes that were due an answer. It began during a flipped message and a nearly full disk at the leader.
-The same schedule, run again to trace it, failed 2 reads and 11 writes at other times. No answer was wrong.
+**How it showed.** A voter that no fault was striking said for some seconds that it had not caught up with the leader. No answer was
+wrong. One schedule gave 61 and 13 violations of availability at 6290ba6a, 3 at f34dee62 and 11 at 67d19667. With its own test,
+49fb151c had 1, a read that timed out at the same voter. Each run had 249 nodes on at most 26 cores, at load averages of up to 580.
 
-**Cause.** It is not known. The 249 nodes had 16 cores and then 26, at load averages of 270 to 580, so they were starved. But 49fb151c
-[refused only one read](../results-of-earlier-releases.md) in such a storm, on 25 cores, so a regression is not ruled out.
+**Cause.** The storm's first fault of a disk moves that voter to a loop device for good. Its median read then takes 1.3 s instead of
+0.04 s, while the other voters' stay as they were. A voter applies only what is on its own disk, so the
+slowest reads pass the 5 s that one may wait. In the simulator, a voter whose syncs take over 2 s also falls ever further behind 400 kB
+of writes a second: it drops the entries that come meanwhile, and its window stays small. Without the window it keeps up, so that part
+is a regression. It was not shown that the storm meets that part.
 
-**Fix.** None was tried.
+**Fix.** [Two](busy-voter-stalls-at-cut-link.md) [faults](slow-disk-voter-never-catches-up.md) of the window are mended, and the storm
+still fails.
 
-**Test.** There is none, since no set case repeats it. The small storms of CI pass.
+**Test.** An expected failure in `TestAVoterWithASlowDiskCatchesUpWithManyWrites`, in `internal/primary/consensus`. The small storms of
+CI pass.
+
+**Cost.** Those of the two fixes.

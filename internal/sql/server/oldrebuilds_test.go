@@ -98,3 +98,13 @@ func TestADeleteMergesAcrossAColumnThatWasCopiedTwice(t *testing.T) {
 		assert.Contains(t, answer, "merge successful")
 	})
 }
+
+func TestANewRowKeepsItsValueInAColumnOfNullsThatWasCopiedAndRenamed(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must(addW, "UPDATE t SET w = NULL", forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)",
+		renamed("w", "old"), "ALTER TABLE t ADD w INT", "UPDATE t SET w = old", "ALTER TABLE t DROP old", renamed("w", "x"))
+	answers := c.ask("CALL dolt_merge('edit')") + c.ask("SELECT CONCAT('x is ', IFNULL(x, 'lost')) FROM t WHERE id = 3")
+	knownbug.Open(t, "null-column-copied-then-renamed-loses-value", "x is lost", func(t require.TestingT) {
+		assert.Regexp(t, "merge refused|x is 300", answers)
+	})
+}
