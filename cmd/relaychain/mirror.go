@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -100,7 +101,7 @@ func (c *mirrorCmd) bound(ctx context.Context, client *httpapi.Client) error {
 }
 
 func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
-	source, err := c.sourceURL()
+	source, err := c.sourceURL(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -130,12 +131,17 @@ func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 }
 
 // sourceURL completes the URL with what the primary cannot know: the working directory, and the password.
-func (c *mirrorCmd) sourceURL() (string, error) {
+func (c *mirrorCmd) sourceURL(ctx context.Context, client *httpapi.Client) (string, error) {
 	if path, isFile := strings.CutPrefix(c.Source, "file://"); isFile && !filepath.IsAbs(path) {
 		path, err := filepath.Abs(path)
+		if err == nil {
+			err = operate.CheckSource(ctx, client, path, true)
+		}
 		return (&url.URL{Scheme: "file", Path: path}).String(), err
 	}
-	if u, err := url.Parse(c.Source); err == nil && u.User != nil {
+	if u, err := url.Parse(c.Source); err == nil && u.Scheme == "file" && filepath.IsAbs(u.Path) {
+		return c.Source, operate.CheckSource(ctx, client, filepath.Clean(u.Path), false)
+	} else if err == nil && u.User != nil {
 		if _, given := u.User.Password(); !given {
 			u.User = url.UserPassword(u.User.Username(), c.SourcePassword)
 			return u.String(), nil

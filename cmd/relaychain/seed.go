@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -9,20 +10,25 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/relaychain/relaychain/internal/cli/bucket"
+	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type seedCmd struct {
 	remote
-	Dir string  `arg:"" help:"An absent or empty directory on the node's machine, or s3://BUCKET/PATH."`
-	At  *string `placeholder:"WHEN" help:"Copy an earlier moment: a position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m or 1d."`
+	Dir    string  `arg:"" help:"An absent or empty directory that both this command and the node see, or s3://BUCKET/PATH."`
+	At     *string `placeholder:"WHEN" help:"Copy an earlier moment: a position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m or 1d."`
+	Unseen bool    `help:"The directory is one that only the node sees, as on another machine. Nothing then checks where the copy is, or that it lasts."`
 }
 
 func (*seedCmd) Help() string {
 	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links,
 and takes almost no space. For a backup, then copy it to another disk. With --at it is written afresh, and has only
 what the branches and tags reached at that moment. Every copy is checked and repaired as by verify, and takes as long.
+
+The node writes the copy, so run this on its machine. A path that leads the node elsewhere than this command, as /tmp
+and /var/tmp do under the systemd unit, is refused.
 
 A bucket gets only the files that earlier backups under the same path lack. They pass through this command, so run it
 near the node. ` + bucketHelp + `
@@ -40,10 +46,13 @@ Examples:
 
 // Validate is called by kong.
 func (c *seedCmd) Validate() error {
-	if bucket.IsURL(c.Dir) {
-		return nil
+	switch {
+	case !bucket.IsURL(c.Dir):
+		return config.CheckLocalPath(c.Dir)
+	case c.Unseen:
+		return errors.New("--unseen is for a directory, and not for a bucket")
 	}
-	return config.CheckLocalPath(c.Dir)
+	return nil
 }
 
 func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) (err error) {
@@ -60,10 +69,18 @@ func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) (err error) {
 		return err
 	}
 	seeded, err := withBar("copying", func(progress func(httpapi.Progress)) (httpapi.Seeded, error) {
-		return httpapi.Operate[httpapi.Seeded](ctx, client, "/v1/seed", request, progress)
+		if c.Unseen {
+			return client.SeedWith(ctx, request, progress)
+		}
+		return operate.Seed(ctx, client, request, progress)
 	})
-	if err != nil {
+	switch {
+	case errors.Is(err, operate.ErrUnseen):
+		return fmt.Errorf("%w. Name a directory that both see, or a bucket. If you mean the node's own, add --unseen", err)
+	case err != nil:
 		return err
+	case c.Unseen:
+		return reportSeed(c.output, seeded, seeded, "That is the node's own path, and this command has not seen the copy.\n")
 	}
 	return reportSeed(c.output, seeded, seeded, "")
 }

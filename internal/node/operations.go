@@ -18,6 +18,7 @@ func (i *instance) handleOperations() {
 	i.http.Handle("POST /v1/gc", access.Admin, httpapi.Operation(i.collect))
 	i.http.Handle("POST /v1/verify", access.Admin, httpapi.OperationWithProgress(i.verify))
 	i.http.Handle("POST /v1/seed", access.Admin, httpapi.OperationWithProgress(i.seed))
+	i.http.Handle("POST /v1/locate", access.Admin, httpapi.Locator())
 	i.http.Handle("POST /v1/export", access.Admin, i.exporter())
 	i.http.HandleCommand("POST /v1/forget", httpapi.Operation(i.forget))
 	i.http.HandleCommand("POST /v1/token", httpapi.Call(i.makeToken))

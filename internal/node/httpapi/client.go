@@ -118,7 +118,12 @@ func (c *Client) Verify(ctx context.Context, progress func(Progress)) (store.Ver
 
 // Seed copies the node's data to a directory on its machine.
 func (c *Client) Seed(ctx context.Context, dir string) (Seeded, error) {
-	return Operate[Seeded](ctx, c, "/v1/seed", SeedRequest{Dir: dir}, nil)
+	return c.SeedWith(ctx, SeedRequest{Dir: dir}, nil)
+}
+
+// SeedWith is Seed of any moment. progress may be nil.
+func (c *Client) SeedWith(ctx context.Context, request SeedRequest, progress func(Progress)) (Seeded, error) {
+	return Operate[Seeded](ctx, c, "/v1/seed", request, progress)
 }
 
 // Forget shuts followers out, or lets them in again. The node must be a primary.
