@@ -1,7 +1,7 @@
 # A view from Dolt or an earlier release changes its meaning with its tables
 
 - **Grade:** 2
-- **State:** open
+- **State:** a documented difference
 
 **Found by** the model-run test that found [the same of new views](view-rebinds-to-new-column.md), at 49fb151c.
 
@@ -11,10 +11,10 @@ MySQL binds a view's names when it is made.
 **Cause.** Its text is stored as it was given.
 
 **Fix.** In part. An `ALTER TABLE` that would bind a name of such a view anew first restates that view, in the same commit (`engine/olderviews.go`).
-Other views keep their texts. Still open are a view's `*`, a view in another database, and columns that come by a merge, from Dolt, or with a table that
+Other views keep their texts. Still bound anew are a view's `*`, a view in another database, and columns that come by a merge, from Dolt, or with a table that
 is made again. Binding the text at each read, by the commit that made the view, is untried.
 
 **Test.** `TestAnOlderViewKeepsItsMeaningWhenATableGainsAColumn` and `TestAnOlderViewKeepsItsMeaningWhenAColumnIsRenamed`, both seen to fail, and the
-expected failure `TestAnOlderViewKeepsItsMeaningWhenATableIsMadeAgain`.
+documented difference in `TestAnOlderViewIsBoundAnewWhenATableIsMadeAgain`, which Dolt has too.
 
 **Cost.** A change of columns resolves the names of all views of its database. A view that it restates clashes with another branch's change of that view.

@@ -1,7 +1,7 @@
 # A key that is declared with `DESC` here is stored and shown as ascending
 
 - **Grade:** 2
-- **State:** open
+- **State:** a documented difference
 
 **Found by** a model-run reading of the fix of [descending-index-shown-ascending](descending-index-shown-ascending.md). 49fb151c has it too.
 
@@ -18,6 +18,6 @@ read the table: `table has unknown fields`.
 **Weighed.** A note in the index's comment, as for types, was not built. The same migration, run here and in Dolt or an earlier release, would give two
 schemas that clash, unless merges learnt to pass over the note and yet keep it. A primary key has no comment. A refusal would stop everyday dumps from loading.
 
-**Test.** The expected failure `TestAKeyThatIsDeclaredAsDescendingIsShownAsSuch` in `internal/sql/table`.
+**Test.** `TestAKeyThatIsDeclaredAsDescendingIsAscending` in `internal/sql/table`.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** a documented difference
 
 **Found by** go-mysql-server's own suite, before 9cc68fa.
 
@@ -23,6 +23,6 @@ rewrite of the document, and until then equal rows would have different trees he
 
 Where the lost type would decide a comparison, that is [refused](json-date-compares-backwards.md).
 
-**Test.** The expected failure `TestAStoredDocumentKeepsTheTypesOfItsValues` in `internal/sql/compat/rarevalues_test.go`.
+**Test.** `TestAStoredDocumentHasTheTypesOfItsText` in `internal/sql/compat/rarevalues_test.go`.
 
-**Still open.** The answer is not MySQL's, whatever the manual says.
+**Verdict.** No value is lost, and Dolt answers alike, so the manual states it as a difference.

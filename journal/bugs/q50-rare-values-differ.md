@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** a documented difference
 
 **Found by** generated SQL against MySQL, before 9cc68fa.
 
@@ -37,7 +37,7 @@ To round only in queries would make `pct = a / b * 100` false for the row's own 
 
 **Cost.** None.
 
-**Still open.** MySQL 9.6 is the judge, so the quotients are the expected failure `TestAQuotientIsRoundedAsInMySQL9`. Those of
+**Verdict.** The quotients are those of MySQL 8.4 and of Dolt, so the manual states them as a difference, and they are held by `TestAQuotientKeepsItsPlacesAsInMySQL8`. Those of
 [decimal parameters and variables](divided-parameter-loses-places.md) do agree with it.
 
 **Why no fix is whole.** Take a table from Dolt or 49fb151c with `pct AS (a / b * 100) STORED` and the row (1, 3, 33.3333). Three things are

@@ -1,21 +1,27 @@
-# A few texts of floats and parameters, and a few comparisons, still differ from MySQL
+# A few texts of floats and parameters, and a few comparisons, differ from MySQL
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed; the rest is a documented difference
 
 **Found by** model-run comparisons of [two](rare-texts-lack-digits.md) [fixes](rare-operands-beside-bytes-differ.md) with MySQL 9.6. It is what they left.
 
-**How it showed.**
+Three cases chose other rows. Each was listed as one spelling, and the plan was to refuse just that. Asking MySQL about its neighbours first showed that two were whole kinds.
 
-- `GROUP_CONCAT` of a subquery's `FLOAT` has fewer digits. So have a `FLOAT` in a `UNION` with a text, and some [grouped extremes](derived-subquery-float-has-more-digits.md).
-- `CONCAT(TIMESTAMP(?))` of a `DATE` parameter, and a `TIME` parameter in `LENGTH` and other functions of texts, lack `.000000`.
-- A `DATE` parameter is `IN (SELECT ...)` a text of its day with another time.
-- Bytes `LIKE _latin1 x'E9'` go by that letter's UTF-8.
-- A formula compares a document as such in a `BETWEEN` that has a `BIGINT`, where a query reads the text `"15"` as a number.
+| How it showed | What else was wrong | Cause | Fix |
+|---|---|---|---|
+| Bytes `LIKE _latin1 x'E9'` went by that letter's UTF-8 | So did `=` through an index, and `STRCMP`, `FIELD`, `FIND_IN_SET`, `LOCATE` and `INSTR`, with columns too | The engine holds every text in UTF-8, and each operation had to remember to recode | Package `derive` casts such a text to its bytes, once, for every comparison. A definition passes no such pass, so a new one is refused |
+| A `DATE` parameter was `IN` a subquery's text of its day with another time | So was any `DATE`, with `NOT IN`, `ANY`, `ALL` and `= (SELECT ...)` | MySQL cuts a text to the day only between two columns in a plain condition. We did so beside subqueries too | A scalar subquery keeps the time. `IN`, `ANY` and `ALL` get error 1235 once they meet a text with a time of day (`planning/subquerydays.go`) |
+| A formula compared a document as such in a `BETWEEN` with a `BIGINT`, where a query reads `"15"` as a number | | The spelling that Dolt computes alike, `+ 0`, would round a `BIGINT` | A new one gets error 1235 |
 
-**Cause.** Each takes a path that those fixes do not see. They were not traced further.
+**Why the dates are refused, and not answered.** MySQL has two answers. `WHERE d IN (SELECT s ...)` becomes a join, and is true by the day. With `OR id = 9` after it, it is false.
+The plain shape keeps its answer. For the others, the optimizer's choice would have to be guessed.
 
-**Fix.** None was tried.
+**Wrong guess.** "Any operand that has a subquery keeps the time" broke `d = IFNULL(s, (SELECT ...))`, which MySQL cuts. Only a bare subquery, or a constant made of one, keeps it.
 
-**Test.** The expected failures `TestTheRarestUsesOfDateAndTimeParametersAreMySQLs` in `internal/sql/server`, for the parameters, and
-`TestTheRarestSpellingsAreMySQLs` in `internal/sql/compat`, for the rest. Their answers are those of MySQL 9.6.
+**What stays** is one value with fewer digits: a `FLOAT` in `GROUP_CONCAT` of a subquery or in a `UNION` with a text, and `.000000` after a parameter's time.
+[The manual](../../docs/reference/types.md#values-that-are-spelled-differently) lists those.
+
+**Test.** The three of `internal/sql/compat/rarecomparisons_test.go`, which failed before, and whose answers are MySQL 9.6's. `TestKindsAreComparedAsInMySQL` had asked MySQL in only one of several
+ways, and so demanded the wrong answer in four cases. It now demands the refusal there.
+
+**Cost.** A dump of an older table with one of the refused formulas loads only after the cast that the error names. The table itself opens, and can be altered.

@@ -92,13 +92,22 @@ func TestKindsAreComparedAsInMySQL(t *testing.T) {
 	eachPairOfKinds(t, d, func(pair string, fill *strings.Replacer) {
 		for i, want := range strings.Fields(recorded[0]) {
 			for _, query := range kindsQueries[i] {
-				if got := answer(d, fill.Replace(query), false); checksum(got) != want {
+				got := answer(d, fill.Replace(query), false)
+				if mySQLKeepsTheTimeOfDay(pair, query) {
+					assert.Contains(t, strings.Join(got, ""), "'2020-01-02 10:00:00', which has a time of day", "%s: %s", pair, query)
+				} else if checksum(got) != want {
 					t.Errorf("%s: %s gave %q", pair, query, got)
 				}
 			}
 		}
 		recorded = recorded[1:]
 	})
+}
+
+// mySQLKeepsTheTimeOfDay picks the ways in which MySQL gives another answer than in the first, and which are refused.
+func mySQLKeepsTheTimeOfDay(pair, query string) bool {
+	return (pair == "DATE with VARCHAR(20)" || pair == "VARCHAR(20) with DATE") &&
+		(strings.Contains(query, "AS found") || strings.Contains(query, "NOT IN"))
 }
 
 func recordKinds(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -90,16 +89,14 @@ func TestAnOlderFormulaIsShownAsWhatItComputesAndItsCopiesAgree(t *testing.T) {
 	}
 }
 
-func TestAnOlderFormulaStoresWhatAQueryComputesOrRefusesTheRow(t *testing.T) {
-	for _, formula := range []string{"CASE kind WHEN 'strasse' THEN 'street' ELSE kind END", "LEAST(day, '2023-12-31 23:59:59')"} {
+func TestAnOlderFormulaGoesOnStoringWhatItsWriterComputed(t *testing.T) {
+	for formula, want := range map[string]string{
+		"CASE kind WHEN 'strasse' THEN 'street' ELSE kind END": "straße",
+		"LEAST(day, '2023-12-31 23:59:59')":                    "2023-12-31 23:59:59",
+	} {
 		s := withOlderFormula(t, "TEXT", formula)
-		if answer := s.ask("INSERT INTO t" + olderRow); answer != "1 affected" {
-			require.Contains(t, answer, "(errno 1235)")
-			require.Contains(t, answer, "formula")
-		}
-		knownbug.Open(t, "older-formula-differs-from-query", "Not equal", func(t require.TestingT) {
-			assert.Equal(t, s.ask("SELECT "+s.shownFormula()+" FROM t"), s.ask("SELECT v FROM t"))
-		})
+		s.must("INSERT INTO t" + olderRow)
+		assert.Equal(t, want, s.ask("SELECT v FROM t"))
 	}
 }
 

@@ -2,6 +2,7 @@
 package compattest
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -12,8 +13,6 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 // Case is a query and its right answer.
@@ -27,9 +26,8 @@ type Case struct {
 	Want string
 	// Refused marks a case that MySQL answers, while we give the error in Want.
 	Refused bool
-	// OpenBug names the file in journal/bugs of a bug that keeps us from giving Want, as text or prepared. Wrong is
-	// what we give meanwhile.
-	OpenBug, Wrong string
+	// MySQLs is what MySQL answers, in a case where the manual says that we differ.
+	MySQLs string
 }
 
 // Run checks each case in a new database called db, after the common setup: as text, and prepared.
@@ -38,19 +36,11 @@ func Run(t *testing.T, setup []string, cases ...Case) {
 	t.Helper()
 	ours, judge := Ours(t), MySQL(t)
 	for _, c := range cases {
-		answers := map[bool]string{false: c.answer(t, ours, setup, false), true: c.answer(t, ours, setup, true)}
-		assertRight := func(t require.TestingT) {
-			for prepared, got := range answers {
-				assert.True(t, c.accepts(got), "%q\n%s (prepared: %t)\nwant: %s\n got: %s", c.Setup, c.Query, prepared,
-					c.Want, got)
-			}
+		for _, prepared := range []bool{false, true} {
+			got := c.answer(t, ours, setup, prepared)
+			assert.True(t, c.accepts(got), "%q\n%s (prepared: %t)\nwant: %s\n got: %s", c.Setup, c.Query, prepared, c.Want, got)
 		}
-		if c.OpenBug == "" {
-			assertRight(t)
-		} else {
-			knownbug.Open(t, c.OpenBug, "got: "+c.Wrong+"\n", assertRight)
-		}
-		if judge != nil && !c.Refused {
+		if c.Want = cmp.Or(c.MySQLs, c.Want); judge != nil && !c.Refused {
 			got := c.answer(t, judge, setup, false)
 			assert.True(t, c.accepts(got), "%q\n%s\n want: %s\nMySQL: %s", c.Setup, c.Query, c.Want, got)
 		}

@@ -193,9 +193,8 @@ func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
 // pinAll leaves bytes that stay so, and what stands beside them, to the corrections that know them.
 func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
 	for _, o := range texts {
-		if common.collation == sql.Collation_binary && compared && coerce.IsMember(o.typ) && o.collation != sql.Collation_binary {
-			o.replace(scalar.CastTo(o.Expression, types.LongBlob)) // which the engine would seek among the members, without case
-			o.typ, o.collation = types.LongBlob, sql.Collation_binary
+		if common.collation == sql.Collation_binary && compared && o.hasOtherBytes() {
+			o.castToBytes()
 		}
 		if common.collation == sql.Collation_binary && compared && o.coercibility == implicit &&
 			!plantree.IsOfType[*expression.GetField](o.Expression) {

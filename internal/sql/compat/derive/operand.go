@@ -140,6 +140,17 @@ func AsText(ctx *sql.Context, bytes sql.Expression, collation sql.CollationID) s
 // in that text's character set, unless they are a procedure's variable.
 func (o *operand) staysBytes() bool { return scalar.IsBytes(o.typ) && o.coercibility == system }
 
+// hasOtherBytes picks what the engine would not compare by its bytes. It seeks bytes among the members of an ENUM or a SET,
+// without case, and holds every text in UTF-8.
+func (o *operand) hasOtherBytes() bool {
+	return o.typ != nil && (scalar.IsRecoded(o.typ) || coerce.IsMember(o.typ) && o.collation != sql.Collation_binary)
+}
+
+func (o *operand) castToBytes() {
+	o.replace(scalar.CastTo(o.Expression, types.LongBlob))
+	o.typ, o.collation = types.LongBlob, sql.Collation_binary
+}
+
 // textOf reads a value that is not NULL as a text of a collation.
 func textOf(ctx *sql.Context, value any, typ sql.Type, collation sql.CollationID) (string, error) {
 	const erCannotConvertString = 3854

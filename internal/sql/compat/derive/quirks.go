@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -29,6 +30,19 @@ func (p *pass) prepare(e sql.Expression, operands []operand) {
 		if value := &operands[1]; plantree.IsOfType[*expression.UserVar](e.LeftChild) && value.isText() {
 			value.pin(p.ctx, value.claim, false)
 		}
+	case *functions.FormulaCall:
+		switch e.Name {
+		case "locate":
+			seekAsBytes(&operands[0], operands[1])
+		case "instr":
+			seekAsBytes(&operands[1], operands[0])
+		}
+	}
+}
+
+func seekAsBytes(sought *operand, within operand) {
+	if within.typ != nil && scalar.IsBytes(within.typ) && sought.hasOtherBytes() {
+		sought.castToBytes()
 	}
 }
 

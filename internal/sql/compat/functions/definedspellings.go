@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -24,9 +25,14 @@ func SpellAsInQuery(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 	var err error
 	switch e := e.(type) {
 	case *FormulaCall:
-		if e.Name == "least" || e.Name == "greatest" {
+		switch e.Name {
+		case "least", "greatest":
 			spelt, err = e.overDatesOfOneType(ctx)
-		} else {
+		case "strcmp", "field", "find_in_set", "locate", "instr":
+			if err = refuseRecodedBesideBytes(ctx, e.args); err == nil {
+				spelt, err = e.overCounts(ctx, roundedToEven)
+			}
+		default:
 			spelt, err = e.overCounts(ctx, roundedToEven)
 		}
 	case *expression.Between:
@@ -105,11 +111,16 @@ func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Express
 	operands := between.Children()
 	isNumber := func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) }
 	isLong := func(e sql.Expression) bool { return e.Type(ctx) == types.Int64 || e.Type(ctx) == types.Uint64 } // which a sum would round
+	isDocument := func(e sql.Expression) bool { return types.IsJSON(e.Type(ctx)) }
 	isMisread := func(e sql.Expression) bool {
-		return scalar.IsBytes(e.Type(ctx)) && !scalar.IsLiteralValue(e) || types.IsJSON(e.Type(ctx)) && !slices.ContainsFunc(operands, isLong)
+		return scalar.IsBytes(e.Type(ctx)) && !scalar.IsLiteralValue(e) || isDocument(e)
 	}
 	if !slices.ContainsFunc(operands, isNumber) || !slices.ContainsFunc(operands, isMisread) {
 		return nil, nil
+	}
+	if slices.ContainsFunc(operands, isDocument) && slices.ContainsFunc(operands, isLong) {
+		return nil, hook.Unsupported("a formula or a check cannot have a JSON value and a BIGINT in one BETWEEN; " +
+			"CAST the value to a DECIMAL, or say >= and <=")
 	}
 	for i, operand := range operands {
 		if isMisread(operand) {
@@ -141,9 +152,24 @@ func memberBesideBytes(ctx *sql.Context, comparison sql.Expression) (sql.Express
 	return nil, nil
 }
 
+// refuseRecodedBesideBytes is for what a definition would compute from the UTF-8 of a text, and a query from its own bytes.
+func refuseRecodedBesideBytes(ctx *sql.Context, operands []sql.Expression) error {
+	if slices.ContainsFunc(operands, func(e sql.Expression) bool { return scalar.IsBytes(e.Type(ctx)) }) &&
+		slices.ContainsFunc(operands, func(e sql.Expression) bool { return scalar.IsRecoded(e.Type(ctx)) }) {
+		return hook.Unsupported("a formula or a check cannot match bytes with a text that is not UTF-8; CAST that AS BINARY")
+	}
+	return nil
+}
+
 // likeBytes keeps computed bytes from yielding to a constant text.
 func likeBytes(ctx *sql.Context, like *expression.Like) (sql.Expression, error) {
 	sides := like.Children()
+	isColumn := func(e sql.Expression) bool {
+		return plantree.IsOfType[*expression.GetField](e) && scalar.IsRecoded(e.Type(ctx))
+	}
+	if err := refuseRecodedBesideBytes(ctx, sides); err != nil && !slices.ContainsFunc(sides, isColumn) {
+		return nil, err
+	}
 	for i, side := range sides {
 		if scalar.IsBytes(side.Type(ctx)) && !scalar.IsLiteralValue(side) && plantree.IsOfType[*expression.Literal](sides[1-i]) &&
 			(&patternMatch{Like: like, isDefined: true}).collation(ctx) != sql.Collation_binary {

@@ -119,7 +119,7 @@ func (in isolator) expressions(ctx *sql.Context, node sql.Node) (sql.Node, error
 			if err != nil {
 				return nil, err
 			}
-			return in.newAnyCall(ctx, call, functions.WithFurtherPlaces(ctx, sought), test.Operator)
+			return in.newAnyCall(ctx, call, functions.WithFurtherPlaces(ctx, sought), test.Operator, isJoinedByMySQL(ctx, node, query, test))
 		}
 		return scalar.ValueCall{SubqueryCall: call, Column: scalar.WholeRow}, nil
 	}

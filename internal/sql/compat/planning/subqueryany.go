@@ -57,7 +57,7 @@ var comparisons = map[string]func(left, right sql.Expression) sql.Expression{
 }
 
 func (in isolator) newAnyCall(
-	ctx *sql.Context, call scalar.SubqueryCall, sought sql.Expression, operator string,
+	ctx *sql.Context, call scalar.SubqueryCall, sought sql.Expression, operator string, ignoresTimeOfDay bool,
 ) (sql.Expression, error) {
 	lefts, rights := scalar.PartsOfRow(
 		ctx,
@@ -97,7 +97,11 @@ func (in isolator) newAnyCall(
 		if types.IsGeometry(a) != types.IsGeometry(b) && a != types.Null && b != types.Null {
 			return nil, geometry.ErrNotShape
 		}
-		holds, err := in.planned(ctx, comparisons[operator](left, right))
+		comparison := comparisons[operator](left, right)
+		if !ignoresTimeOfDay {
+			comparison = comparisons[operator](besideDate(ctx, left, right), besideDate(ctx, right, left))
+		}
+		holds, err := in.planned(ctx, comparison)
 		if err != nil {
 			return nil, err
 		}

@@ -142,6 +142,18 @@ func (c *Cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Exp
 	return CastTo(children[0], c.Typ), nil
 }
 
+// IsRecoded picks a text, an ENUM or a SET whose bytes are not the UTF-8 in which the engine holds it.
+func IsRecoded(typ sql.Type) bool {
+	if !HasCollation(typ) {
+		return false
+	}
+	switch TextCollation(typ).CharacterSet() {
+	case sql.CharacterSet_utf8mb4, sql.CharacterSet_utf8mb3, sql.CharacterSet_ascii, sql.CharacterSet_binary:
+		return false
+	}
+	return true
+}
+
 // TextCollation takes a text, an ENUM or a SET.
 func TextCollation(typ sql.Type) sql.CollationID {
 	return typ.(interface{ Collation() sql.CollationID }).Collation()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -100,6 +101,9 @@ func ofOneKind(
 				err = fmt.Errorf("cannot compare %s with %s: CAST one to the other's type, or use YEAR()", a, b)
 			}
 			left, right, same = timeBesideDate(ctx, left, right)
+			if isFromSubquery(ctx, left) || isFromSubquery(ctx, right) {
+				a, b = withTimeOfDay(a), withTimeOfDay(b)
+			}
 			if typ := comparedAs(a, b); typ != nil {
 				left, same = Converted{left, typ}, transform.NewTree
 			}
@@ -109,6 +113,32 @@ func ofOneKind(
 			return left, right, same
 		})
 	return left, right, same, err
+}
+
+// isFromSubquery picks a subquery, and what is computed from uncorrelated ones and constants alone. In a comparison with
+// those, MySQL does not cut a text to the day of a DATE.
+func isFromSubquery(ctx *sql.Context, e sql.Expression) bool {
+	isSubquery := func(e sql.Expression) bool { return plantree.SubqueryPlan(e) != nil }
+	return isSubquery(e) || plantree.HasPart(ctx, e, isSubquery) && !dependsOnRow(e)
+}
+
+func dependsOnRow(e sql.Expression) bool {
+	switch e := e.(type) {
+	case *plan.Subquery:
+		return !e.Correlated().Empty()
+	case scalar.ValueCall:
+		return len(e.Arguments) > 0
+	case *expression.GetField, *plantree.Parameter:
+		return true
+	}
+	return slices.ContainsFunc(e.Children(), dependsOnRow)
+}
+
+func withTimeOfDay(typ sql.Type) sql.Type {
+	if types.IsDateType(typ) {
+		return types.DatetimeMaxPrecision
+	}
+	return typ
 }
 
 // mendKinds applies ofOneKind to a comparison. One with a constant stays, since that takes the type of the other side.
