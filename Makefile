@@ -15,7 +15,7 @@ CLUSTERS = $(call packages,./test/faults)
 CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
-.PHONY: build test test-timed test-busy test-faults test-clocks race planted lint demo release clean
+.PHONY: build test test-timed test-busy test-faults test-clocks race planted soak lint demo release clean
 
 build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -44,6 +44,13 @@ race:
 
 planted:
 	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant $(PLANT)
+
+# Searches with new seeds and orders. For example: make soak DURATION=8h RUN=Storm
+DURATION ?= 1h
+SOAK_DIR ?= bin/soak
+soak:
+	@go build -buildvcs=false -o bin/test-soak ./test/soak
+	@exec bin/test-soak -duration $(DURATION) -dir '$(SOAK_DIR)' -run '$(value RUN)'
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
