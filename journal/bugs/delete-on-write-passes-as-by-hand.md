@@ -1,22 +1,32 @@
 # Some deletes and tags of Dolt's push on write are taken, although the route is refused
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run reading of [the route's refusal](push-on-write-loses-delete.md).
 
-**How it showed.** A client with the calls of a push on write deleted a branch that had a write of the cluster's own. `undo` brings it back,
-and a protected branch is safe.
+**How it showed.** A Dolt 2.3.0 server that pushes on write lost its connection, a clone of the same user fetched, and the server then deleted a
+branch and made a tag. The cluster took both. It also took any such delete from Dolt before 2.0.
 
 **Cause.** Only one read tells such a delete from `dolt push origin :branch`. Most releases before Dolt 2.0 never make it. And it counted for
-ten minutes for every connection of its user, while the database's refs stayed the same, since a push may go on over another connection.
+ten minutes for the other connections of its user, since a push may go on over another connection. In doubt, the delete was taken.
 
-**Fix.** In part. The read of a connection that opened the remote no longer counts for another that did, so a fetch lets no delete through while
-the server keeps its connection. Two cases are left. Before Dolt 2.0, both routes send the same calls, so to refuse the one is to refuse the
-other. The same holds after a cut: a push by hand that reads, and then commits over a new connection, looks like a fetch by hand, followed by a push on
-write from a server that has reconnected.
+**Fix.** In doubt, it is refused, and the error names the SQL call that does the same (`remote/rereads.go`).
 
-**Test.** `TestADoltServerThatPushesOnWriteDeletesNothingAfterAFetch` in `internal/dolt/remote`, with the real Dolt, seen to fail without the fix.
-`TestADeleteOnWriteThatLooksLikeOneByHandIsRefused` has an expected failure for each case that is left.
+- A read counts only on the socket that also opened the remote. The first read on a new socket may be the one that follows a `Commit`.
+- What was read ends with the socket. A table by address would credit a later client that got the same port, and had to let all through once
+  it was full.
+- The node gives the reader a mark in Dolt's token. The file that the `Commit` names must have been offered with that mark.
+- A client that does not say that it is Dolt 2.0 or later deletes nothing and moves no tag. It may still create a tag, which loses nothing.
 
-**Cost.** A proxy that moves a push by hand to another client's connection can get its delete or tag refused. The error says to run it again.
+**Tried, and not enough.** Counting by the socket alone, also with the demand that the `Commit`'s root was read on it. Behind HAProxy in
+`mode http`, the real server's delete came over the socket that the fetch had just left, from the same root, and was taken. Hence the mark. The
+token cannot replace the socket: Dolt sends none with `GetRepoMetadata`, `Commit` or a later `Root`, and those are the calls to be counted.
+
+**Test.** `TestADeleteOnWriteThatLooksLikeOneByHandIsRefused` and `TestADoltBefore2CreatesATagButNeitherMovesNorDeletesIt` in
+`internal/dolt/remote`, seen to fail without the fix. With the real Dolt 2.3.0, the delete was taken before and is refused now, both after a cut and
+behind HAProxy. No Dolt before 2.0 was run: the tests send its user agent.
+
+**Cost.** A push of a delete or a tag that is cut must be run again. So must that of a tag whose upload takes over a minute, since the node closes
+the idle connection meanwhile. Behind a proxy that moves calls between connections, as HAProxy's `mode http` does by default, such pushes
+fail each time and may be reported as `push_on_write`. `deploy/haproxy.cfg` has `mode tcp`, and is not affected.

@@ -12,8 +12,7 @@
 **Fix.** The route is [refused](push-on-write-overwrites-confirmed.md), so it creates and moves no branch, and the
 status says to use a mirror. Its deletes and tags have the bytes of a push by hand. But `dolt push` reads the root once more
 after it has opened the remote, as it has since May 2025, and this route never does (`remote/rereads.go`). So they are refused too.
-Two cases have the very calls of a push by hand, and pass as one: a Dolt older than that, and after a cut, a delete from a root that its user has
-read in that way within ten minutes, since a push may go on over another connection.
+Doubtful cases [at first passed as by hand](delete-on-write-passes-as-by-hand.md).
 
 **Test.** `TestPushOnWriteIsRefused`, and with the real Dolt
 `TestADoltServerThatPushesOnWriteChangesNothingAndOutlivesCollection`, in `internal/dolt/remote`. `pushonwrite_test.go`

@@ -24,8 +24,8 @@ type caller struct {
 	address, origin string
 	// follows marks another cluster's mirror.
 	follows bool
-	// rereads marks a release of Dolt whose pushes read the root again.
-	rereads bool
+	// rereads is nil unless the client is a release of Dolt whose pushes read the root again.
+	rereads *rereads
 }
 
 type callerKey struct{}
@@ -40,7 +40,9 @@ func (s *Server) identify(r *http.Request) *caller {
 	}
 	c := &caller{user: user, address: r.RemoteAddr, origin: "http://" + r.Host}
 	c.follows = r.Header.Get(ingest.FollowerHeader) != ""
-	c.rereads = rereadingDolt.MatchString(r.UserAgent())
+	if rereadingDolt.MatchString(r.UserAgent()) {
+		c.rereads, _ = r.Context().Value(rereadsKey{}).(*rereads)
+	}
 	if r.TLS != nil {
 		c.origin = "https://" + r.Host
 	}

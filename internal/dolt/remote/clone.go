@@ -72,8 +72,8 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 	}
 	// Dolt takes the refs from the root that it read and the tables from this one, so no other root will do. Only the
 	// token tells it after a reconnection, or among the clients that a proxy has put on one connection.
-	root, err := chunk.ParseAddr(request.Token)
-	if err != nil {
+	root := parseToken(request.Token).root
+	if root.IsZero() {
 		root = s.sessions.rootOf(c.on(request.Path))
 	}
 	session, done := s.sessions.use(root, cloneIdle)

@@ -181,7 +181,7 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.AddrsRequest) (
 	reply := new(remotesapi.LocateReply)
 	// A client reads its root's chunk first. A token from Root would be lost, since Dolt clones with a copy of its store.
 	if len(addrs) == 1 && s.sessions.isRoot(addrs[0]) {
-		reply.Token = addrs[0].String()
+		reply.Token = token{addrs[0], parseToken(request.Token).mark}.String()
 	}
 	for len(addrs) > 0 {
 		file := new(remotesapi.RangedFile)

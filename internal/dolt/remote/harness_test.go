@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -136,8 +137,10 @@ type client struct {
 	ctx  context.Context
 	path string
 	root chunk.Addr
-	made map[chunk.Addr][]byte
-	pack func([]byte) chunk.Packed
+	// token is kept as Dolt keeps it.
+	token string
+	made  map[chunk.Addr][]byte
+	pack  func([]byte) chunk.Packed
 }
 
 func (w *world) dial(user, password string, options ...grpc.DialOption) *client {
@@ -158,6 +161,7 @@ func (w *world) open(user string) *client {
 }
 
 func (c *client) rebase() error {
+	c.token = ""
 	reply, err := c.Root(c.ctx, &remotesapi.RootRequest{Path: c.path})
 	if err == nil {
 		c.root = chunk.Addr(reply.Root)
@@ -181,13 +185,14 @@ func (c *client) locate(addr chunk.Addr) (url string, err error) {
 	if err != nil {
 		return "", err
 	}
+	c.token = cmp.Or(reply.Token, c.token)
 	return reply.Downloads[0].File.Url, nil
 }
 
 func (c *client) askLocation(addr chunk.Addr) (*remotesapi.LocateReply, error) {
 	stream, err := c.StreamDownloadLocations(c.ctx)
 	require.NoError(c.t, err)
-	_, _ = stream.Send(&remotesapi.AddrsRequest{Path: c.path, Addrs: [][]byte{addr[:]}}), stream.CloseSend()
+	_, _ = stream.Send(&remotesapi.AddrsRequest{Path: c.path, Token: c.token, Addrs: [][]byte{addr[:]}}), stream.CloseSend()
 	return stream.Recv()
 }
 
@@ -232,7 +237,7 @@ func (c *client) upload() (files []*remotesapi.UploadedFile, err error) {
 	id := tablefile.ID(addrs)
 	offer := &remotesapi.FileOffer{Id: id[:], Size: uint64(file.Len())}
 	reply, err := c.GetUploadLocations(c.ctx,
-		&remotesapi.UploadRequest{Path: c.path, Files: []*remotesapi.FileOffer{offer}})
+		&remotesapi.UploadRequest{Path: c.path, Token: c.token, Files: []*remotesapi.FileOffer{offer}})
 	if err != nil {
 		return nil, err
 	}

@@ -29,9 +29,11 @@ func (s *Server) GetUploadLocations(
 	}
 	reply := new(remotesapi.UploadReply)
 	for _, file := range request.Files {
-		if _, err := parseAddr(file.Id); err != nil {
+		id, err := parseAddr(file.Id)
+		if err != nil {
 			return nil, err
 		}
+		c.rereads.noteOffer(c.on(request.Path), parseToken(request.Token).mark, id)
 		if file.Size > maxUploadBytes || len(request.Files) > maxUploads {
 			return nil, status.Errorf(codes.FailedPrecondition, "a push may have %d files and %d GiB at most",
 				maxUploads, maxUploadBytes>>30)

@@ -39,10 +39,12 @@ func (s *Server) GetRepoMetadata(
 	}
 	view.Release()
 	s.pushersOnWrite.forget(c.on(request.Path))
-	s.rereads.noteMetadata(c, request.Path)
 	reply := &remotesapi.Metadata{
 		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion,
 		PushMode: remotesapi.PushMode_PUSH_MODE_WRITE_WORKING_SETS, // which tells a push from a push on write
+	}
+	if mark := c.rereads.noteMetadata(c.on(request.Path)); mark != "" {
+		reply.Token = token{mark: mark}.String()
 	}
 	if exists {
 		reply.Size = 1 // Dolt only compares it with 0, and the true size would take a walk of the database
@@ -101,7 +103,7 @@ func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*re
 	if err != nil {
 		return nil, err
 	}
-	s.rereads.noteRead(c, request.Path, root)
+	c.rereads.noteRead(c.on(request.Path))
 	return &remotesapi.RootReply{Root: root[:]}, nil
 }
 

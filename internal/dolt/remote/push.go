@@ -85,7 +85,7 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 		return nil, err
 	}
 	s.sessions.noteCommit(c.on(request.Path), err == nil)
-	s.rereads.noteCommit(c, request.Path)
+	c.rereads.noteCommit(c.on(request.Path))
 	return &remotesapi.Outcome{Success: err == nil}, nil
 }
 

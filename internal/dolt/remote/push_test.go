@@ -251,26 +251,23 @@ func TestAPushLeavesADatabaseWithABranch(t *testing.T) {
 	}
 	w.point(topic, w.main)
 
-	first := w.open("writer")
+	first := w.openByHand(atlas)
 	_, err := first.prepare(targets{mainRef: {}})()
 	requireRefusal(t, err, codes.FailedPrecondition, "default branch")
 	require.Contains(t, w.refs(), mainRef)
 
-	first.path = "tagged"
-	require.NoError(t, first.rebase())
-	_, err = first.prepare(targets{"refs/tags/v1": w.refs()["refs/tags/v1"]})()
+	_, err = w.openByHand("tagged").prepare(targets{"refs/tags/v1": w.refs()["refs/tags/v1"]})()
 	requireRefusal(t, err, codes.FailedPrecondition, "without a branch")
 }
 
 func TestALaterPushDoesNotChangeTheDefaultBranch(t *testing.T) {
 	w := newWorld(t, 0)
-	c := w.open("writer")
-	c.path = "fresh"
+	c := w.openByHand("fresh")
 	for _, ref := range []string{topic, mainRef, "refs/heads/a"} {
 		require.NoError(t, c.rebase())
 		c.expect(true, c.prepare(targets{ref: w.main}))
 	}
-	require.NoError(t, c.rebase())
+	c.reread()
 	require.Len(t, branchesOf(t, c.refMap()), 3, "Dolt sees no record of the default")
 	_, err := c.prepare(targets{topic: {}})()
 	requireRefusal(t, err, codes.FailedPrecondition, "default branch 'topic'")
@@ -287,9 +284,9 @@ func TestAPushDoesNotMakeADatabaseThatSQLCannotName(t *testing.T) {
 func TestAPushDeletesATag(t *testing.T) {
 	const tag = "refs/tags/v1"
 	w := newWorld(t, 0)
-	late := w.open("writer")
+	late := w.openByHand(atlas)
 	w.commit(topic, "so that the two pushes are not one that is repeated")
-	c := w.open("writer")
+	c := w.openByHand(atlas)
 	made, want := w.refs()[tag], w.refs()
 	c.expect(true, c.prepare(targets{tag: {}}))
 	delete(want, tag)
@@ -323,6 +320,6 @@ func TestPushOnWriteIsRefused(t *testing.T) {
 	}
 	require.Equal(t, before, w.position())
 
-	byHand := w.open("writer")
+	byHand := w.openByHand(atlas)
 	byHand.expect(true, byHand.prepare(targets{topic: {}}))
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -44,13 +45,40 @@ func (p *push) refuseOnWrite(ctx context.Context, pushed tree.Tree, moves []inge
 		}
 		isOnWrite = !first.Valid()
 	}
-	if isOnWrite && (moves[0].To.IsZero() || !strings.HasPrefix(moves[0].Ref, reflog.BranchPrefix)) {
-		var isSure bool
-		if isOnWrite, isSure = p.server.rereads.lacks(p.caller, p.database, p.oldRoot); isOnWrite && !isSure {
-			return fmt.Errorf("%w. If this was `dolt push`, it has lost its node on the way: run it again", errPushOnWrite)
-		}
+	from := p.caller.on(p.database)
+	if !isOnWrite || !moves[0].To.IsZero() && !refname.IsTag(moves[0].Ref) {
+		return p.server.pushersOnWrite.check(from, isOnWrite)
 	}
-	return p.server.pushersOnWrite.check(p.caller.on(p.database), isOnWrite)
+	move, origin := moves[0], p.caller.rereads.originOf(from, p.named)
+	if err := p.server.pushersOnWrite.check(from, origin == onWrite); err != nil {
+		return fmt.Errorf("%w. Or run in the cluster's SQL: %s", err, inSQL(move))
+	}
+	switch {
+	case p.caller.rereads == nil && !move.From.IsZero():
+		return fmt.Errorf("%w: a push that deletes a ref or moves a tag needs Dolt 2.0 or later, since it cannot otherwise be "+
+			"told from one by @@dolt_replicate_to_remote. Run in the cluster's SQL: %s", reflog.ErrInvalid, inSQL(move))
+	case p.caller.rereads != nil && origin != byHand:
+		return fmt.Errorf("%w. If this was `dolt push`, its connection has changed on the way: run it again. "+
+			"Or run in the cluster's SQL: %s", errPushOnWrite, inSQL(move))
+	}
+	return nil
+}
+
+// inSQL returns the calls that delete a ref, or set a tag.
+func inSQL(move ingest.Move) string {
+	name, _ := refname.Short(move.Ref)
+	name = strings.ReplaceAll(name, "'", "''")
+	if !refname.IsTag(move.Ref) {
+		return fmt.Sprintf("CALL dolt_branch('-D', '%s')", name)
+	}
+	var calls []string
+	if !move.From.IsZero() {
+		calls = append(calls, fmt.Sprintf("CALL dolt_tag('-d', '%s')", name))
+	}
+	if !move.To.IsZero() {
+		calls = append(calls, fmt.Sprintf("CALL dolt_tag('%s', 'COMMIT')", name))
+	}
+	return strings.Join(calls, "; ")
 }
 
 // check makes one refusal hold for the rest of its connection, since a rename comes as a creation and then a delete.

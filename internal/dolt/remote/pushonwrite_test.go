@@ -1,12 +1,12 @@
 package remote_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
@@ -24,10 +24,21 @@ func (w *world) openAsDolt(version string) *client {
 	return c
 }
 
+// openByHand returns a client that has begun as `dolt push` does.
+func (w *world) openByHand(database string) *client {
+	c := w.dialAsDolt("2.3.0")
+	c.path = database
+	c.askMetadata()
+	require.NoError(w.t, c.rebase())
+	c.reread()
+	return c
+}
+
 func (c *client) askMetadata() {
 	format := &remotesapi.StorageFormat{Name: serial.FormatName, StoreVersion: serial.StoreVersion}
-	_, err := c.GetRepoMetadata(c.ctx, &remotesapi.MetadataRequest{Path: c.path, Format: format})
+	reply, err := c.GetRepoMetadata(c.ctx, &remotesapi.MetadataRequest{Path: c.path, Format: format})
 	require.NoError(c.t, err)
+	c.token = reply.Token
 }
 
 // reread is what Dolt does before a push by hand, and after each Commit.
@@ -46,8 +57,8 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 		"on write":                        {version: "2.3.0", isRefused: true},
 		"on write, after an outage":       {version: "2.3.0", reconnects: true, isRefused: true},
 		"by hand":                         {version: "2.3.0", rereads: true},
-		"by hand, over a new connection":  {version: "2.3.0", rereads: true, reconnects: true},
-		"by a Dolt that does not show it": {version: "1.50.0"},
+		"by hand, over a new connection":  {version: "2.3.0", rereads: true, reconnects: true, isRefused: true},
+		"by a Dolt that does not show it": {version: "1.50.0", isRefused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 0)
@@ -81,7 +92,7 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 	}
 }
 
-func TestADeleteByHandOutlastsACutAfterItsReadAndAnotherClientOfItsProxy(t *testing.T) {
+func TestADeleteByHandThatLostItsConnectionPassesWhenRunAgain(t *testing.T) {
 	for name, between := range map[string]func(*world, *client){
 		"a cut": func(w *world, c *client) {
 			c.ChunkStoreServiceClient = w.dialAsDolt("2.3.0").ChunkStoreServiceClient
@@ -99,33 +110,85 @@ func TestADeleteByHandOutlastsACutAfterItsReadAndAnotherClientOfItsProxy(t *test
 			c := w.openAsDolt("2.3.0")
 			require.NoError(t, c.rebase())
 			between(w, c)
+			_, err := c.prepareBare(targets{topic: {}})()
+			require.ErrorContains(t, err, "CALL dolt_branch('-D', 'topic')")
+			require.Contains(t, w.refs(), topic)
+
+			c = w.openByHand(atlas)
 			c.expect(true, c.prepareBare(targets{topic: {}}))
+			require.NotContains(t, w.refs(), topic)
 		})
 	}
 }
 
 func TestADeleteOnWriteThatLooksLikeOneByHandIsRefused(t *testing.T) {
+	reconnect := func(w *world, c *client) { c.ChunkStoreServiceClient = w.dialAsDolt("2.3.0").ChunkStoreServiceClient }
 	for name, tc := range map[string]struct {
 		version string
-		fetches bool
+		before  func(*world, *client)
 	}{
-		"by a Dolt before 2.0":                     {version: "1.50.0"},
-		"after an outage, and a fetch by its user": {version: "2.3.0", fetches: true},
+		"by a Dolt before 2.0":                  {"1.50.0", func(*world, *client) {}},
+		"by one that reads as later ones do":    {"1.59.0", func(_ *world, c *client) { c.reread() }},
+		"by one that does not tell its release": {"", func(*world, *client) {}},
+		"after an outage, and a fetch by its user": {"2.3.0", func(w *world, c *client) {
+			reconnect(w, c)
+			w.openByHand(atlas)
+		}},
+		"after a cut between a Commit and its read": {"2.3.0", func(w *world, c *client) {
+			reconnect(w, c)
+			c.reread()
+		}},
+		"through a proxy, over the connection of a fetch": {"2.3.0", func(w *world, c *client) {
+			c.ChunkStoreServiceClient = w.openByHand(atlas).ChunkStoreServiceClient
+		}},
+		"through a proxy, in the middle of a push by hand": {"2.3.0", func(w *world, c *client) {
+			other := w.openByHand(atlas)
+			other.prepare(targets{"refs/heads/other": w.main})
+			c.ChunkStoreServiceClient = other.ChunkStoreServiceClient
+		}},
+		"from the address of a fetch that has ended": {"2.3.0", func(w *world, c *client) {
+			onePort := func(_ http.ResponseWriter, r *http.Request) bool { r.RemoteAddr = "127.0.0.1:40000"; return true }
+			w.Intercept.Store(&onePort)
+			w.openByHand(atlas)
+			reconnect(w, c)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 0)
 			w.commit(topic, "confirmed by the cluster")
 			c := w.openAsDolt(tc.version)
-			if tc.fetches {
-				c.ChunkStoreServiceClient = w.dialAsDolt(tc.version).ChunkStoreServiceClient
-				w.openAsDolt(tc.version).reread()
-			}
+			tc.before(w, c)
 			_, err := c.prepareBare(targets{topic: {}})()
-			knownbug.Open(t, "delete-on-write-passes-as-by-hand", "the delete was taken", func(t require.TestingT) {
-				require.ErrorContains(t, err, "dolt_replicate_to_remote", "the delete was taken")
-			})
+			require.ErrorContains(t, err, "dolt_replicate_to_remote", "the delete was taken")
+			require.ErrorContains(t, err, "CALL dolt_branch('-D', 'topic')")
+			require.Contains(t, w.refs(), topic)
 		})
 	}
+}
+
+func TestADoltBefore2CreatesATagButNeitherMovesNorDeletesIt(t *testing.T) {
+	const tag = "refs/tags/it's"
+	w := newWorld(t, 0)
+	first := w.refs()["refs/tags/v1"]
+	c := w.openAsDolt("1.50.0")
+	c.expect(true, c.prepareBare(targets{tag: first}))
+	c.reread()
+
+	move := func(c *client) func() (bool, error) {
+		second, err := c.Put(c.ctx, (&serial.Tag{Commit: w.main, Message: "moved"}).Encode())
+		require.NoError(t, err)
+		return c.prepareBare(targets{tag: second})
+	}
+	_, err := move(c)()
+	require.ErrorContains(t, err, "CALL dolt_tag('-d', 'it''s'); CALL dolt_tag('it''s', 'COMMIT')")
+	_, err = c.prepareBare(targets{tag: {}})()
+	require.ErrorContains(t, err, "CALL dolt_tag('-d', 'it''s')")
+	require.Equal(t, first, w.refs()[tag])
+	require.Empty(t, w.Server().PushedOnWrite(), "they may have been by hand")
+
+	c = w.openByHand(atlas)
+	c.expect(true, move(c))
+	require.NotEqual(t, first, w.refs()[tag])
 }
 
 func TestADoltServerThatPushesOnWriteCannotBeginWithADeleteOrATag(t *testing.T) {

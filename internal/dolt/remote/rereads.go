@@ -1,12 +1,12 @@
 package remote
 
 import (
-	"maps"
+	"context"
+	"crypto/rand"
 	"regexp"
+	"slices"
 	"sync"
-	"time"
 
-	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -16,27 +16,21 @@ import (
 // rereadingDolt matches the user agents of Dolt 2 and later. Most releases before that push without such a read.
 var rereadingDolt = regexp.MustCompile(`^dolt_cli ([2-9]|\d\d)\d*\.`)
 
-const (
-	// maxRereads bounds each map of rereads. Once one was full, nobody is refused for the lack of an entry.
-	maxRereads  = 1 << 16
-	longestPush = 6 * time.Hour
-)
-
-// rereads remembers what the writers among those releases have read.
+// rereads follows the calls of the client that last opened a remote over one socket. It ends with the socket, since a
+// later one with the same address may be another client's. A nil one notes nothing.
 type rereads struct {
-	mu      sync.Mutex
-	readers map[connection]reader
-	// roots serves a push that goes on over another connection, as after a cut or through a proxy.
-	roots      map[rereadRoot]reread
-	overflowed time.Time
+	mu     sync.Mutex
+	reader reader
 }
 
 type reader struct {
-	last              call
-	hasOpened, byHand bool
-	// reread outlasts an opening, since a proxy may put another client on the connection in the middle of a push.
-	reread chunk.Addr
-	seen   time.Time
+	who                  connection
+	last                 call
+	hasOpened, hasReread bool
+	// mark is made anew after each read that follows the opening, and given to the client in its token.
+	mark string
+	// offered is the last file that was offered with that mark. A Commit has no token, but names that file.
+	offered chunk.Addr
 }
 
 // call is one after which a client is bound to make another. It opens with GetRepoMetadata and Root. Each later Root, be it
@@ -50,83 +44,79 @@ const (
 	laterRoot
 )
 
-type rereadRoot struct {
-	user string
-	root chunk.Addr
+type rereadsKey struct{}
+
+// WithSocket belongs in the ConnContext of the http.Server that serves a Server.
+func WithSocket(ctx context.Context) context.Context {
+	return context.WithValue(ctx, rereadsKey{}, new(rereads))
 }
 
-// reread has the last time of any such read, and of one over a connection that did not open the remote.
-type reread struct{ byAny, byStray time.Time }
-
-func newRereads() *rereads {
-	return &rereads{readers: map[connection]reader{}, roots: map[rereadRoot]reread{}}
-}
-
-// update runs change under the lock, unless the caller is one of whom nothing can be told.
-func (r *rereads) update(c *caller, database string, change func(*reader)) {
-	if !c.rereads || c.rights().Within(database) < access.ReadWrite {
+func (r *rereads) update(from connection, change func(*reader)) {
+	if r == nil {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if max(len(r.readers), len(r.roots)) >= maxRereads {
-		r.overflowed = time.Now()
-		return
+	if r.reader.who != from {
+		r.reader = reader{who: from}
 	}
-	state := r.readers[c.on(database)]
-	change(&state)
-	state.seen = time.Now()
-	r.readers[c.on(database)] = state
+	change(&r.reader)
 }
 
-func (r *rereads) noteMetadata(c *caller, database string) {
-	r.update(c, database, func(state *reader) {
+func (r *rereads) noteMetadata(from connection) (mark string) {
+	r.update(from, func(state *reader) {
 		if state.last == laterRoot {
-			state.last = otherCall
+			state.last, state.mark = otherCall, rand.Text()
 		} else {
-			*state = reader{last: openingMetadata, reread: state.reread}
+			*state = reader{who: from, last: openingMetadata}
+		}
+		mark = state.mark
+	})
+	return mark
+}
+
+func (r *rereads) noteOffer(from connection, mark string, file chunk.Addr) {
+	r.update(from, func(state *reader) {
+		if mark != "" && mark == state.mark {
+			state.offered = file
 		}
 	})
 }
 
-func (r *rereads) noteCommit(c *caller, database string) {
-	r.update(c, database, func(state *reader) { state.last = commitCall })
+func (r *rereads) noteCommit(from connection) {
+	r.update(from, func(state *reader) { state.last = commitCall })
 }
 
-func (r *rereads) noteRead(c *caller, database string, root chunk.Addr) {
-	r.update(c, database, func(state *reader) {
+func (r *rereads) noteRead(from connection) {
+	r.update(from, func(state *reader) {
 		switch state.last {
 		case openingMetadata:
 			state.last, state.hasOpened = otherCall, true
 		case commitCall:
 			state.last = laterRoot
-		default:
-			state.last, state.byHand, state.reread = laterRoot, true, root
-			read := r.roots[rereadRoot{c.user, root}]
-			if read.byAny = time.Now(); !state.hasOpened {
-				read.byStray = read.byAny
-			}
-			r.roots[rereadRoot{c.user, root}] = read
+		default: // without an opening, this may be the read after a Commit that went over an earlier socket
+			state.last, state.hasReread = laterRoot, state.hasOpened
 		}
 	})
 }
 
-// lacks reports whether a Commit from a root has come without such a read. That is not sure of a connection which did not
-// open the remote: the read may have gone to another node, or to this one before it started again. Two connections that
-// have each opened it are two clients, so the read of one does not count for the other, though a proxy may have mixed them.
-func (r *rereads) lacks(c *caller, database string, root chunk.Addr) (lacks, isSure bool) {
-	r.update(c, database, func(state *reader) {
-		read, wasReread := r.roots[rereadRoot{c.user, root}]
-		mayBeOwn := wasReread && (!state.hasOpened || state.reread == root || time.Since(read.byStray) < cloneIdle)
-		state.byHand = state.byHand || mayBeOwn || time.Since(r.overflowed) < longestPush
-		lacks, isSure = !state.byHand, state.hasOpened && !wasReread
-	})
-	return lacks, isSure
-}
+// origin is what a socket's calls show of a Commit.
+type origin uint8
 
-func (r *rereads) expire(now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.readers, func(_ connection, state reader) bool { return now.Sub(state.seen) > longestPush })
-	maps.DeleteFunc(r.roots, func(_ rereadRoot, read reread) bool { return now.Sub(read.byAny) > cloneIdle })
+const (
+	unknownOrigin origin = iota
+	byHand
+	onWrite
+)
+
+// originOf knows a Commit for one by hand only if its own client made all those calls, over this socket.
+func (r *rereads) originOf(from connection, named fileSet) (found origin) {
+	r.update(from, func(state *reader) {
+		if state.hasOpened && !state.hasReread {
+			found = onWrite
+		} else if state.hasReread && slices.ContainsFunc(named, func(file *upload) bool { return file.key.id == state.offered }) {
+			found = byHand
+		}
+	})
+	return found
 }

@@ -44,7 +44,8 @@ type Options struct {
 	CheckPush func(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error
 }
 
-// Server is an http.Handler for the requests that Handles selects. It needs HTTP/1 and HTTP/2, also without TLS.
+// Server is an http.Handler for the requests that Handles selects. It needs HTTP/1 and HTTP/2, also without TLS, and
+// WithSocket.
 type Server struct {
 	remotesapi.UnimplementedChunkStoreServiceServer
 	opts Options
@@ -63,7 +64,6 @@ type Server struct {
 	mirrorFetches mirrorFetches
 
 	pushersOnWrite pushersOnWrite
-	rereads        *rereads
 
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context
@@ -77,7 +77,7 @@ type Server struct {
 func NewServer(opts Options) *Server {
 	s := &Server{
 		opts: opts, data: http.NewServeMux(), signer: newSigner(), rootStore: newRootStore(opts.Dir),
-		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(), rereads: newRereads(),
+		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
 		reaches: &reaches{byScope: map[scope]*reach{}},
 	}
 	s.pushersOnWrite.refusedAt = map[connection]time.Time{}
@@ -181,7 +181,6 @@ func (s *Server) tidy(ctx context.Context, now time.Time) error {
 	s.sessions.expire(now)
 	s.uploads.expire(now)
 	s.reaches.expire(now)
-	s.rereads.expire(now)
 	return s.roots.sweep(ctx, now, s.sessions.roots())
 }
 

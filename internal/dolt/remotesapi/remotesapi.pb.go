@@ -182,7 +182,9 @@ type Metadata struct {
 	FormatName   string                 `protobuf:"bytes,1,opt,name=format_name,json=formatName,proto3" json:"format_name,omitempty"`
 	StoreVersion string                 `protobuf:"bytes,2,opt,name=store_version,json=storeVersion,proto3" json:"store_version,omitempty"`
 	// Clone takes 0 for an empty remote.
-	Size          uint64   `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// As in LocateReply.
+	Token         string   `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	PushMode      PushMode `protobuf:"varint,5,opt,name=push_mode,json=pushMode,proto3,enum=dolt.services.remotesapi.v1alpha1.PushMode" json:"push_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,6 +239,13 @@ func (x *Metadata) GetSize() uint64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Metadata) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *Metadata) GetPushMode() PushMode {
@@ -337,6 +346,7 @@ func (x *RootReply) GetRoot() []byte {
 type AddrsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addrs         [][]byte               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +387,13 @@ func (x *AddrsRequest) GetAddrs() [][]byte {
 		return x.Addrs
 	}
 	return nil
+}
+
+func (x *AddrsRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *AddrsRequest) GetPath() string {
@@ -824,6 +841,7 @@ func (x *WholeFile) GetUrl() string {
 type UploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*FileOffer           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	Token         string                 `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	Path          string                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -864,6 +882,13 @@ func (x *UploadRequest) GetFiles() []*FileOffer {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *UploadRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *UploadRequest) GetPath() string {
@@ -1283,19 +1308,21 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\rstore_version\x18\x02 \x01(\tR\fstoreVersion\"o\n" +
 	"\x0fMetadataRequest\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12H\n" +
-	"\x06format\x18\x0e \x01(\v20.dolt.services.remotesapi.v1alpha1.StorageFormatR\x06format\"\xae\x01\n" +
+	"\x06format\x18\x0e \x01(\v20.dolt.services.remotesapi.v1alpha1.StorageFormatR\x06format\"\xc4\x01\n" +
 	"\bMetadata\x12\x1f\n" +
 	"\vformat_name\x18\x01 \x01(\tR\n" +
 	"formatName\x12#\n" +
 	"\rstore_version\x18\x02 \x01(\tR\fstoreVersion\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\x12H\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x12H\n" +
 	"\tpush_mode\x18\x05 \x01(\x0e2+.dolt.services.remotesapi.v1alpha1.PushModeR\bpushMode\"!\n" +
 	"\vRootRequest\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\"\x1f\n" +
 	"\tRootReply\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\fR\x04root\"8\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\"N\n" +
 	"\fAddrsRequest\x12\x14\n" +
-	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
+	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"\"\n" +
 	"\bHasReply\x12\x16\n" +
 	"\x06absent\x18\x01 \x03(\x05R\x06absent\"n\n" +
@@ -1324,9 +1351,10 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x10\n" +
-	"\x03url\x18\x03 \x01(\tR\x03url\"g\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\"}\n" +
 	"\rUploadRequest\x12B\n" +
-	"\x05files\x18\x03 \x03(\v2,.dolt.services.remotesapi.v1alpha1.FileOfferR\x05files\x12\x12\n" +
+	"\x05files\x18\x03 \x03(\v2,.dolt.services.remotesapi.v1alpha1.FileOfferR\x05files\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\tR\x04path\"/\n" +
 	"\tFileOffer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -89,7 +90,10 @@ func NewServer(opts Options) *Server {
 	s.places.most, s.places.held = opts.MaxConnections, map[net.Conn]struct{}{}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.http = &http.Server{
-		Handler: s.guard(), Protocols: new(http.Protocols), ConnContext: s.places.take, ConnState: s.places.follow,
+		Handler: s.guard(), Protocols: new(http.Protocols), ConnState: s.places.follow,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return remote.WithSocket(s.places.take(ctx, conn))
+		},
 		MaxHeaderBytes: maxHeader, ReadHeaderTimeout: patience, IdleTimeout: idleTimeout,
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: idleTimeout, SendPingTimeout: idleTimeout},
 		ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelDebug),

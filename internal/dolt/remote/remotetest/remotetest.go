@@ -4,6 +4,7 @@ package remotetest
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -81,6 +82,7 @@ func StartIn(t testing.TB, node repo.Node, cluster string) *Remote {
 			r.Server().ServeHTTP(w, request)
 		}
 	}))
+	listener.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return remote.WithSocket(ctx) }
 	listener.Config.Protocols = new(http.Protocols)
 	listener.Config.Protocols.SetHTTP1(true)
 	listener.Config.Protocols.SetUnencryptedHTTP2(true)
