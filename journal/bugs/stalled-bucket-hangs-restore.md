@@ -10,7 +10,7 @@
 **Cause.** A read of a body had no deadline.
 
 **Fix.** After 20 s without a byte, or a broken connection, the rest is asked for by its range. Three answers in a row without a byte are an
-error.
+error. The deadline has since moved [to the transport](stalled-upload-hangs-seed.md).
 
 **Test.** `TestAReadGoesOnAfterEachStallAndEndsIfNothingComes` in `internal/cli/bucket`, seen to hang without the deadline.
 

@@ -26,11 +26,11 @@ import (
 	"os"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
+	"github.com/relaychain/relaychain/internal/base/stall"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -57,44 +57,53 @@ func IsURL(text string) bool { return strings.HasPrefix(text, scheme) }
 // place is a prefix in a bucket.
 type place struct {
 	client         *minio.Client
+	link           *link
 	bucket, prefix string
-	// patience is how long a read waits for the next byte.
-	patience time.Duration
 }
 
-// open calls nobody.
-func open(text string) (p place, err error) {
-	p.bucket, p.prefix, _ = strings.Cut(strings.TrimPrefix(text, scheme), "/")
-	p.prefix, p.patience = strings.TrimSuffix(p.prefix, "/"), 20*time.Second
-	if !IsURL(text) || p.bucket == "" || strings.ContainsAny(p.bucket, ":@") || strings.Contains(text, "?") ||
-		path.Clean("/"+p.prefix) != "/"+p.prefix {
-		return p, errors.New("the URL must have the form s3://BUCKET/PATH; the server is named by AWS_ENDPOINT_URL")
-	}
-	const amazon = "https://s3.amazonaws.com"
-	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), amazon))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return p, errors.New("AWS_ENDPOINT_URL must have the form https://HOST[:PORT]")
-	}
-	keys, err := findKeys()
+// within runs the work of one command at a place. work must use the context that it is given.
+func within[Result any](
+	ctx context.Context, text string, patience backoff.Range, work func(context.Context, place) (Result, error),
+) (result Result, _ error) {
+	p, endpoint, err := parse(text)
 	if err != nil {
-		return p, err
+		return result, err
 	}
+	isSecure := endpoint.Scheme == "https"
+	l, err := newLink(ctx, isSecure, patience)
+	if err != nil {
+		return result, err
+	}
+	defer l.giveUp(nil)
+	keys, err := findKeys(l)
+	if err != nil {
+		return result, err
+	}
+	p.link = l
 	p.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https",
+		Creds: keys, Secure: isSecure, Transport: l,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
-	return p, err
+	if err != nil {
+		return result, err
+	}
+	result, err = work(l.command, p)
+	return result, l.explain(err)
 }
 
-// findKeys takes only keys that the operator has given. It never asks a cloud's metadata service for the machine's.
-func findKeys() (*credentials.Credentials, error) {
-	keys := credentials.NewChainCredentials(
-		[]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
-		return nil, errors.New("there are no keys for the bucket: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
-			"or write them in ~/.aws/credentials")
+func parse(text string) (p place, endpoint *url.URL, err error) {
+	p.bucket, p.prefix, _ = strings.Cut(strings.TrimPrefix(text, scheme), "/")
+	p.prefix = strings.TrimSuffix(p.prefix, "/")
+	if !IsURL(text) || p.bucket == "" || strings.ContainsAny(p.bucket, ":@") || strings.Contains(text, "?") ||
+		path.Clean("/"+p.prefix) != "/"+p.prefix {
+		return p, nil, errors.New("the URL must have the form s3://BUCKET/PATH; the server is named by AWS_ENDPOINT_URL")
 	}
-	return keys, nil
+	const amazon = "https://s3.amazonaws.com"
+	endpoint, err = url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), amazon))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return p, nil, errors.New("AWS_ENDPOINT_URL must have the form https://HOST[:PORT]")
+	}
+	return p, endpoint, nil
 }
 
 func (p place) key(name string) string { return path.Join(p.prefix, name) }
@@ -102,10 +111,33 @@ func (p place) url(name string) string { return scheme + path.Join(p.bucket, p.k
 
 func objectOf(f httpapi.File) string { return path.Join(filesDir, f.SHA256) }
 
+// namesIn lists the objects in a folder, by the last part of their names. It asks again after a stall, which the library
+// does not once an answer has begun, nor for the bucket's region.
+func (p place) namesIn(ctx context.Context, dir string) ([]string, error) {
+	for tries := 1; ; tries++ {
+		names, err := p.listOnce(ctx, dir)
+		if err == nil {
+			return names, nil
+		} else if _, stalled := errors.AsType[*stall.Error](err); !stalled || tries == maxStalls {
+			return nil, fmt.Errorf("list %s: %w", p.url(dir), p.link.explain(err))
+		}
+	}
+}
+
+func (p place) listOnce(ctx context.Context, dir string) (names []string, _ error) {
+	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(dir) + "/"}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, path.Base(object.Key))
+	}
+	return names, ctx.Err()
+}
+
 func (p place) put(ctx context.Context, name string, content io.Reader, size int64) error {
 	_, err := p.client.PutObject(ctx, p.bucket, p.key(name), content, size, minio.PutObjectOptions{SendContentMd5: true})
 	if err != nil {
-		return fmt.Errorf("write %s: %w", p.url(name), err)
+		return fmt.Errorf("write %s: %w", p.url(name), p.link.explain(err))
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -15,10 +14,15 @@ const maxBreaks = 3
 
 // get calls read with the content of an object.
 func (p place) get(ctx context.Context, name string, read func(io.Reader) error) error {
-	content := &resuming{ctx: ctx, place: p, name: name}
+	return p.getFrom(ctx, name, 0, read)
+}
+
+// getFrom is get for what follows an offset.
+func (p place) getFrom(ctx context.Context, name string, offset int64, read func(io.Reader) error) error {
+	content := &resuming{ctx: ctx, place: p, name: name, offset: offset}
 	defer content.hangUp()
 	if err := read(content); err != nil {
-		return fmt.Errorf("read %s: %w", p.url(name), err)
+		return fmt.Errorf("read %s: %w", p.url(name), p.link.explain(err))
 	}
 	return nil
 }
@@ -30,13 +34,12 @@ type resuming struct {
 	name   string
 	offset int64
 	// body is nil between requests.
-	body   io.ReadCloser
-	cancel context.CancelFunc
+	body io.ReadCloser
 }
 
 func (r *resuming) Read(p []byte) (int, error) {
 	for breaks := 1; ; breaks++ {
-		n, err := r.readInTime(p)
+		n, err := r.readOnce(p)
 		r.offset += int64(n)
 		if err == nil || err == io.EOF { //nolint:errorlint // one that is wrapped is a connection's, and not the object's
 			return n, err
@@ -51,39 +54,23 @@ func (r *resuming) Read(p []byte) (int, error) {
 	}
 }
 
-func (r *resuming) readInTime(p []byte) (n int, err error) {
-	request := r.ctx
+func (r *resuming) readOnce(p []byte) (_ int, err error) {
 	if r.body == nil {
-		request, r.cancel = context.WithCancel(r.ctx)
-	}
-	silence := time.AfterFunc(r.place.patience, r.cancel)
-	if r.body == nil {
-		err = r.ask(request)
-	}
-	if err == nil {
-		n, err = r.body.Read(p)
-	}
-	if !silence.Stop() && errors.Is(err, context.Canceled) {
-		err = fmt.Errorf("the server sent nothing for %v", r.place.patience)
-	}
-	return n, err
-}
-
-func (r *resuming) ask(ctx context.Context) (err error) {
-	var rest minio.GetObjectOptions
-	if r.offset > 0 {
-		if err := rest.SetRange(r.offset, 0); err != nil {
-			return err
+		var rest minio.GetObjectOptions
+		if r.offset > 0 {
+			if err := rest.SetRange(r.offset, 0); err != nil {
+				return 0, err
+			}
+		}
+		r.body, _, _, err = minio.Core{Client: r.place.client}.GetObject(r.ctx, r.place.bucket, r.place.key(r.name), rest)
+		if err != nil {
+			return 0, err
 		}
 	}
-	r.body, _, _, err = minio.Core{Client: r.place.client}.GetObject(ctx, r.place.bucket, r.place.key(r.name), rest)
-	return err
+	return r.body.Read(p)
 }
 
 func (r *resuming) hangUp() {
-	if r.cancel != nil {
-		r.cancel()
-	}
 	if r.body != nil {
 		_ = r.body.Close()
 		r.body = nil

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -31,18 +29,16 @@ func positionOf(name string) uint64 {
 
 // lists names them all, from the highest position down, and from the newest down.
 func (p place) lists(ctx context.Context) (names []string, _ error) {
-	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(backupsDir) + "/"}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list %s: %w", p.url(backupsDir), object.Err)
-		}
-		if name := path.Join(backupsDir, path.Base(object.Key)); oneBackup.MatchString(p.url(name)) {
+	all, err := p.namesIn(ctx, backupsDir)
+	for _, base := range all {
+		if name := path.Join(backupsDir, base); oneBackup.MatchString(p.url(name)) {
 			names = append(names, name)
 		}
 	}
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(positionOf(b), positionOf(a)), cmp.Compare(b, a))
 	})
-	return names, ctx.Err()
+	return names, err
 }
 
 // fromHighest is lists, from the first that is a backup. A list that cannot be read is an error, since to pass over it

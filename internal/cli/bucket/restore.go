@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -36,8 +37,16 @@ func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progres
 	if parts := oneBackup.FindStringSubmatch(url); parts != nil {
 		base, names = parts[1], parts[2:]
 	}
-	p, err := open(base)
-	if err = cmp.Or(err, store.RequireEmpty(dir)); err == nil && names == nil {
+	return within(ctx, base, defaultPatience, func(ctx context.Context, p place) (httpapi.Seeded, error) {
+		return p.restore(ctx, names, dir, progress)
+	})
+}
+
+// restore takes the highest backup unless names has one.
+func (p place) restore(ctx context.Context, names []string, dir string, progress func(httpapi.Progress)) (httpapi.Seeded, error) {
+	url, isNamed := p.url(path.Join(names...)), names != nil
+	err := store.RequireEmpty(dir)
+	if err == nil && !isNamed {
 		names, err = p.fromHighest(ctx)
 	}
 	if err != nil {
@@ -53,7 +62,7 @@ func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progres
 	} else if err := l.check(); err != nil {
 		return httpapi.Seeded{}, fmt.Errorf("%s is no backup that this release can read: %w", p.url(names[0]), err)
 	}
-	if base == url {
+	if !isNamed {
 		if err := p.checkUnrivalled(ctx, names[0], l.Epoch.Number); err != nil {
 			return httpapi.Seeded{}, err
 		}

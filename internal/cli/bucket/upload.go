@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path"
 	"slices"
 	"time"
-
-	"github.com/minio/minio-go/v7"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -27,11 +24,16 @@ type Uploaded struct {
 // Upload adds a seed of a node to the backups under a URL.
 func Upload(
 	ctx context.Context, node *httpapi.Client, at httpapi.Moment, url string, progress func(httpapi.Progress),
+) (Uploaded, error) {
+	return within(ctx, url, defaultPatience, func(ctx context.Context, p place) (Uploaded, error) {
+		return p.upload(ctx, node, at, progress)
+	})
+}
+
+func (p place) upload(
+	ctx context.Context, node *httpapi.Client, at httpapi.Moment, progress func(httpapi.Progress),
 ) (done Uploaded, _ error) {
-	p, err := open(url)
-	if err != nil {
-		return done, err
-	}
+	url := p.url("")
 	last, err := p.latest(ctx)
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
@@ -109,7 +111,7 @@ func (p place) putFiles(
 			return p.put(ctx, objectOf(f), check(f, content), f.Size)
 		})
 	}
-	listed, err := p.hashes(ctx)
+	listed, err := p.namesIn(ctx, filesDir)
 	if err == nil {
 		export, err = seed(listed)
 	}
@@ -128,17 +130,6 @@ func (p place) putFiles(
 		return export, nil
 	}
 	return seed(slices.Collect(maps.Keys(proven)))
-}
-
-// hashes lists the files under the path.
-func (p place) hashes(ctx context.Context) (hashes []string, _ error) {
-	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(filesDir) + "/"}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list %s: %w", p.url(""), object.Err)
-		}
-		hashes = append(hashes, path.Base(object.Key))
-	}
-	return hashes, ctx.Err()
 }
 
 // isSound is false for a file that cannot be read, too: that costs only its upload.

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/stall"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/primary"
@@ -36,6 +37,8 @@ type Client struct {
 	login Login
 	http  *http.Client
 	tls   *tls.Config
+	// patience bounds a node's silence, also in the middle of an answer. An operation reports its progress far more often.
+	patience time.Duration
 }
 
 // NewClient returns a client for "host:port". It uses TLS unless host is loopback and no authority is named.
@@ -46,13 +49,12 @@ func NewClient(address string, login Login) (*Client, error) {
 	}
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: maxWait + 15*time.Second,
-		IdleConnTimeout: idleTimeout / 2,
+		TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: idleTimeout / 2,
 	}
 	if login.Dial != nil {
 		transport.DialContext = login.Dial
 	}
-	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}}
+	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}, patience: maxWait + 15*time.Second}
 	if host, _, _ := net.SplitHostPort(address); login.Authority == "" && config.IsLoopback(host) {
 		c.base = "http://" + address
 		return c, nil
@@ -190,7 +192,7 @@ func (c *Client) send(ctx context.Context, method, path string, body []byte) (io
 	if c.login.User != "" {
 		request.SetBasicAuth(c.login.User, c.login.Password)
 	}
-	response, err := c.http.Do(request)
+	response, err := stall.Watch{Patience: c.patience}.Do(request, c.http.Do)
 	if err != nil {
 		return nil, err
 	}
