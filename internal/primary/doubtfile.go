@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
 )
 
@@ -51,20 +52,9 @@ func (l *leadership) saveDoubt() {
 }
 
 func (l *leadership) writeDoubt(doubt clocks.Doubt) error {
-	filesystem, path := l.opts.FS, filepath.Join(l.opts.Dir, doubtFile)
-	draft, err := filesystem.Create(path + ".new")
+	content, err := json.Marshal(doubt)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(draft).Encode(doubt), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := filesystem.Rename(path+".new", path); err != nil {
-		return err
-	}
-	dir, err := filesystem.OpenDir(l.opts.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.Replace(l.opts.FS, filepath.Join(l.opts.Dir, doubtFile), content)
 }

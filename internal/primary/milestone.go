@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
-	"github.com/relaychain/relaychain/internal/primary/wal"
 )
 
 // milestoneInterval is how far the file may lag after a crash. A change of members or waivers is recorded at once.
@@ -155,12 +155,9 @@ func (k *milestoneKeeper) noteStart() error {
 		return nil
 	}
 	k.rememberProgress(k.seat.standing().Checkpoint)
-	file, err := k.opts.FS.Create(k.startedPath())
-	if err != nil {
-		return err
-	}
+	var mark []byte
 	if k.isCopy && k.store.Head().Position > 0 {
-		_, err = file.Write([]byte(milestone.CopyMark))
+		mark = []byte(milestone.CopyMark)
 	}
-	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(k.opts.FS, wal.DirIn(k.opts.Dir)))
+	return disk.Replace(k.opts.FS, k.startedPath(), mark)
 }

@@ -165,6 +165,7 @@ func (st *state) replay() error {
 		st.addFlushed(logged.Chunks)
 		st.add(&step{
 			Step: segment.Step{Entry: logged.Entry, Bundle: logged.Bundle, Notes: cloneNotes(logged.Notes)}, head: head,
+			admitted: logged.Entry == nil && len(logged.Chunks) > 0,
 		})
 	}
 	return nil

@@ -22,8 +22,6 @@ type spill struct {
 	lanes [8]lane
 	// writing is held to change runs.
 	writing sync.Mutex
-	// unsyncable is the first failure of a sync.
-	unsyncable error
 
 	mu sync.RWMutex
 	// packs are synced, except for those that lanes have open and those in adopted, which came from a spool or
@@ -235,12 +233,13 @@ func (sp *spill) seal() error {
 	return nil
 }
 
-// sync makes the packs durable as they are, and the given runs too. A failure is final, since the system would report
-// success at a second try although the bytes are lost.
+// sync makes the packs durable as they are, and the given runs too.
 func (sp *spill) sync(runs []*index.Run) error {
 	for i := range sp.lanes {
-		if open := sp.lanes[i].open; open != nil && sp.unsyncable == nil {
-			sp.unsyncable = open.Sync()
+		if open := sp.lanes[i].open; open != nil {
+			if err := open.Sync(); err != nil {
+				return err
+			}
 		}
 	}
 	written := slices.Clone(sp.adopted)
@@ -248,11 +247,11 @@ func (sp *spill) sync(runs []*index.Run) error {
 		written = append(written, run.File)
 	}
 	for _, file := range written {
-		if sp.unsyncable == nil {
-			sp.unsyncable = file.Sync()
+		if err := file.Sync(); err != nil {
+			return err
 		}
 	}
-	return sp.unsyncable
+	return nil
 }
 
 func (sp *spill) hold() {

@@ -34,18 +34,43 @@ type reader struct {
 	*Log
 	merged consensus.Record
 	damage *DamageError
+	// lastFrame is the last sound one of the segment that was read last, and ends at offset.
+	lastFrame []byte
 }
 
-// Open reads the log in dir, which need not exist, and returns its records merged. It writes nothing.
+// Open reads the log in dir, which need not exist, and returns its records merged. They are then durable.
 //
 // The state machine has the entries up to applied on disk. Damage costs nothing if the records after it have all later
 // entries: each record has the whole State, and replaces the entries from its first on. Otherwise Open fails with a
 // *DamageError.
 func Open(filesystem disk.FS, dir string, applied uint64) (*Log, consensus.Record, error) {
+	r, err := read(filesystem, dir, applied)
+	if err != nil {
+		return nil, consensus.Record{}, err
+	}
+	if err := r.settle(); err != nil {
+		return nil, consensus.Record{}, errors.Join(fmt.Errorf("write the end of %s again: %w", dir, err), r.Close())
+	}
+	return r.Log, r.merged, nil
+}
+
+// settle makes durable what the last process may have failed to: the names, and the last frame, since no other follows one
+// whose sync has failed. That frame may be in clean pages that the disk lacks, so a sync alone would do nothing.
+func (r *reader) settle() error {
+	if r.file == nil {
+		return nil
+	}
+	if err := writeAt(r.file, r.lastFrame, r.offset-int64(len(r.lastFrame))); err != nil {
+		return err
+	}
+	return errors.Join(disk.SyncDir(r.fs, r.dir), disk.SyncDir(r.fs, filepath.Dir(r.dir)))
+}
+
+func read(filesystem disk.FS, dir string, applied uint64) (*reader, error) {
 	r := &reader{Log: &Log{fs: filesystem, dir: dir}}
 	names, err := filesystem.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, r.merged, err
+		return nil, err
 	}
 	slices.Sort(names)
 	for _, name := range names {
@@ -55,15 +80,15 @@ func Open(filesystem disk.FS, dir string, applied uint64) (*Log, consensus.Recor
 			continue
 		}
 		if err := r.readSegment(number); err != nil {
-			return nil, consensus.Record{}, errors.Join(fmt.Errorf("read %s: %w", r.path(number), err), r.Close())
+			return nil, errors.Join(fmt.Errorf("read %s: %w", r.path(number), err), r.Close())
 		}
 	}
 	entries := r.merged.Entries
 	if r.damage != nil && !r.merged.Reset && (len(entries) == 0 || entries[0].GetIndex() > applied+1) {
 		r.damage.Sound = append(r.damage.Sound, r.merged)
-		return nil, consensus.Record{}, errors.Join(r.damage, r.Close())
+		return nil, errors.Join(r.damage, r.Close())
 	}
-	return r.Log, r.merged, nil
+	return r, nil
 }
 
 func (r *reader) noteDamage(number uint64, offset int64) {
@@ -85,7 +110,7 @@ func (r *reader) readSegment(number uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	r.segments, r.offset = append(r.segments, segment{number: number}), int64(headerSize)
+	r.segments, r.offset, r.lastFrame = append(r.segments, segment{number: number}), int64(headerSize), nil
 	if r.salt, err = parseHeader(data); errors.Is(err, ErrDamaged) {
 		// Each frame repeats the salt. Its sequence number tells the first from one that the file held before.
 		first := data[min(len(data), headerSize):]
@@ -112,7 +137,8 @@ func (r *reader) readSegment(number uint64) (err error) {
 			record = consensus.Record{}
 		}
 		r.merged.Merge(record)
-		r.wrote(sequence, frameHeader+len(body), record)
+		r.lastFrame = data[r.offset:][:frameHeader+len(body)]
+		r.wrote(sequence, len(r.lastFrame), record)
 	}
 	// What follows the last sound frame is no torn write if it cannot be read.
 	begun := bytes.HasPrefix(data[r.offset:], r.salt[:])
@@ -121,7 +147,7 @@ func (r *reader) readSegment(number uint64) (err error) {
 	}) {
 		r.noteDamage(number, r.offset)
 	}
-	// A process that was killed may have left its last record in the page cache only.
+	// A directory that was just copied into place may be in dirty pages only.
 	return r.file.SyncData()
 }
 
@@ -154,11 +180,11 @@ func readAround(file disk.File) (data []byte, unreadable []int64, err error) {
 // DirIn is the place of the log in a data directory.
 func DirIn(dir string) string { return filepath.Join(dir, "raft") }
 
-// Read is Open for a log that is not to be written.
+// Read is Open for a log that is not to be written. Its last record need not be durable.
 func Read(filesystem disk.FS, dir string, applied uint64) (consensus.Record, error) {
-	log, record, err := Open(filesystem, dir, applied)
+	r, err := read(filesystem, dir, applied)
 	if err != nil {
-		return record, err
+		return consensus.Record{}, err
 	}
-	return record, log.Close()
+	return r.merged, r.Close()
 }

@@ -63,7 +63,7 @@ func SetAside(filesystem disk.FS, dir string) error {
 	if err := filesystem.Rename(dir, Aside(dir)); err != nil {
 		return err
 	}
-	return SyncDir(filesystem, filepath.Dir(dir))
+	return disk.SyncDir(filesystem, filepath.Dir(dir))
 }
 
 // Create starts a log with one record, and sets aside any that is in dir.
@@ -183,7 +183,7 @@ func (l *Log) startSegment() error {
 		err = l.fs.Rename(source, l.path(next.number))
 	}
 	if err == nil {
-		err = SyncDir(l.fs, l.dir)
+		err = disk.SyncDir(l.fs, l.dir)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -196,16 +196,7 @@ func (l *Log) makeDir() error {
 	if err := l.fs.MkdirAll(l.dir, 0o750); err != nil {
 		return err
 	}
-	return SyncDir(l.fs, filepath.Dir(l.dir))
-}
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(filesystem disk.FS, dir string) error {
-	handle, err := filesystem.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return disk.SyncDir(l.fs, filepath.Dir(l.dir))
 }
 
 // Tidy drops the oldest segments while they have no entry after index, and gets a file ready for the next one.
@@ -234,7 +225,7 @@ func (l *Log) Tidy(index uint64) error {
 			return err
 		}
 		// Segments must vanish in order, and a recycled file must be no segment by the time that it is overwritten.
-		err = SyncDir(l.fs, l.dir)
+		err = disk.SyncDir(l.fs, l.dir)
 		l.mu.Lock()
 		l.hasRecycled = l.hasRecycled || !hasRecycled && err == nil
 		if drop {

@@ -81,11 +81,10 @@ func makeDir(filesystem disk.FS, path string) error {
 	if err := filesystem.MkdirAll(path, 0o750); err != nil {
 		return err
 	}
-	handle, err := filesystem.OpenDir(parent)
-	if err != nil {
-		return err
+	if err := disk.SyncDir(filesystem, parent); err != nil {
+		return errors.Join(err, filesystem.Remove(path)) // or the next try would take it for durable
 	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return nil
 }
 
 // Close unlocks the directory. Files that are still held stay readable, and none is removed from now on.
@@ -186,13 +185,8 @@ func (d *Dir) read(name string) ([]byte, error) {
 // content names is durable before it. If it fails with swapped set, a crash may leave either content.
 func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
 	err = d.whileOpen(func() error {
-		draft := d.join(name + ".new")
-		handle, err := d.fs.Create(draft)
+		draft, err := disk.WriteDraft(d.fs, d.join(name), content)
 		if err != nil {
-			return err
-		}
-		_, err = handle.Write(content)
-		if err = errors.Join(err, handle.Sync(), handle.Close()); err != nil {
 			return err
 		}
 		if err := d.self.Sync(); err != nil {

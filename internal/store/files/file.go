@@ -63,6 +63,7 @@ type File struct {
 	dir *Dir
 	// handle is nil for a file that is opened on demand.
 	handle disk.File
+	syncer disk.Syncer
 	mapped []byte
 	holds  atomic.Int32
 	// counted is its share of Dir.Bytes.
@@ -125,8 +126,8 @@ func (f *File) Release() {
 	f.count(-f.counted.Load())
 }
 
-// Sync makes the content durable. After a failure the unsynced part is lost for good, whatever a second call says.
-func (f *File) Sync() error { return f.handle.SyncData() }
+// Sync makes the content durable. It fails for good once it has failed, or WriteBack has.
+func (f *File) Sync() error { return f.syncer.Do(f.handle.SyncData) }
 
 // ReadAt implements io.ReaderAt. A sector that the disk cannot read is damage, just as wrong bytes are.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {

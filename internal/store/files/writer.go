@@ -87,7 +87,7 @@ func (w *Writer) WriteThrough(data []byte) error {
 
 // WriteBack has the disk begin to write the file up to an offset.
 func (f *File) WriteBack(offset int64) error {
-	return f.handle.WriteBack(offset)
+	return f.syncer.Do(func() error { return f.handle.WriteBack(offset) })
 }
 
 // Sync makes all that was appended durable.

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+)
+
+// spooledTree is large enough for a stage to write its spool back a few times.
+var spooledTree = chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 8000}
+
+// putSpooled goes on after a failed put, as the other cores that unpack a shipment do. It returns the chunks of those puts.
+func (f *fixture) putSpooled(stage *Stage, chunks []chunk.Chunk) (failed []chunk.Chunk) {
+	spool := f.NewSpool()
+	defer spool.Close()
+	for _, c := range chunks {
+		packed, at := chunk.Pack(c.Data), spool.size
+		record := binary.LittleEndian.AppendUint32(packed, packed.Checksum(c.Addr))
+		require.NoError(f.t, spool.Append(record, true))
+		if err := stage.PutSpooled(f.t.Context(), c, record, spool, at); err != nil {
+			require.ErrorIs(f.t, err, syscall.EIO)
+			failed = append(failed, c)
+		}
+	}
+	return failed
+}
+
+// afterPowerLoss opens what the disk has of a directory.
+func (f *fixture) afterPowerLoss(mem *vfs.MemFS, dir string) *fixture {
+	after, opts := &fixture{t: f.t, origin: f.origin}, f.opts
+	opts.FS, opts.Dir = disktest.Over(mem.CrashClone(vfs.CrashCloneCfg{})), dir
+	after.open(opts, f.limits)
+	f.t.Cleanup(func() { _ = after.Close() })
+	return after
+}
+
+func (f *fixture) killAndRestart() {
+	durable := f.Durable().Position
+	require.NoError(f.t, f.release())
+	f.open(f.opts, f.limits)
+	require.GreaterOrEqual(f.t, f.Head().Position, durable)
+}
+
+func spoolingLimits() limits {
+	limits := tinyLimits()
+	limits.packBytes, limits.stageEntries = 4<<20, 1000
+	return limits
+}
+
+func TestAStageIsNeitherSavedNorAdmittedAfterItsSpoolFailedToWriteBack(t *testing.T) {
+	var isFailing bool
+	f := newFixture(t, testOptions(disktest.PageCache(vfs.NewMem(), func(name string) (fails bool) {
+		fails = isFailing && strings.HasSuffix(name, ".pack")
+		isFailing = isFailing && !fails
+		return fails
+	})), spoolingLimits())
+	tree, stage := f.origin.Tree(spooledTree), f.NewStage()
+	defer stage.Close()
+	isFailing = true
+	failed := f.putSpooled(stage, tree.Chunks)
+	require.NotEmpty(t, failed)
+	for _, c := range failed {
+		require.NoError(t, stage.PutChunk(t.Context(), c))
+	}
+	_, err := stage.Save(t.Context())
+	require.ErrorIs(t, err, syscall.EIO)
+	_, err = stage.Admit(t.Context(), []chunk.Addr{tree.Root})
+	require.ErrorIs(t, err, syscall.EIO)
+}
+
+// A voter logs an entry once SyncAdmitted has succeeded, and the entry may rest on any chunk that is present.
+func TestChunksThatAStartCouldNotWriteAgainAwaitSyncAdmitted(t *testing.T) {
+	mem, isFailing := vfs.NewCrashableMem(), false
+	f := newFixture(t, testOptions(disktest.PageCache(mem, func(name string) bool {
+		return isFailing && strings.HasSuffix(name, ".log")
+	})), defaultLimits())
+	f.push("main", f.origin.Tree(smallTree))
+	require.NoError(t, f.Sync(t.Context()))
+	tree := f.origin.Tree(smallTree)
+	_, err := stageOf(t, f.Store, tree.Chunks).Admit(t.Context(), []chunk.Addr{tree.Root})
+	require.NoError(t, err)
+	isFailing = true
+	require.ErrorIs(t, f.SyncAdmitted(t.Context()), syscall.EIO)
+	f.killAndRestart()
+	require.True(t, f.has(tree.Root))
+	isFailing = false
+	require.NoError(t, f.SyncAdmitted(t.Context()))
+	require.True(t, f.afterPowerLoss(mem, f.opts.Dir).has(tree.Root))
+}
+
+func TestASeedIsDurableAlthoughAnEarlierTryFailedToSyncItsName(t *testing.T) {
+	mem, isFailing := vfs.NewCrashableMem(), false
+	f := newFixture(t, testOptions(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFailing && op.Kind == errorfs.OpFileSync && op.Path == "/" {
+			return syscall.EIO
+		}
+		return nil
+	}))), tinyLimits())
+	f.push("main", f.origin.Tree(smallTree))
+	isFailing = true
+	_, err := f.Seed(t.Context(), "/backup")
+	require.ErrorIs(t, err, syscall.EIO)
+	isFailing = false
+	head, err := f.Seed(t.Context(), "/backup")
+	require.NoError(t, err)
+	require.Equal(t, head, f.afterPowerLoss(mem, "/backup").Head())
+}
+
+// Syncs and write-backs fail at random, and the process is killed now and then while the page cache lives on.
+func TestNoFailedSyncIsTrustedLater(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, mem, isFlaky := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), false
+			opts := testOptions(disktest.PageCache(mem, func(string) bool { return isFlaky && random.IntN(8) == 0 }))
+			opts.KeepHistory = seed%2 == 0
+			f := &flakyFixture{newFixture(t, opts, spoolingLimits())}
+			isFlaky = true
+			for step := range 60 {
+				switch n := random.IntN(20); {
+				case n < 6:
+					f.tryPush(f.origin.Tree(smallTree))
+				case n < 8:
+					f.tryShipment()
+				case n < 12:
+					f.succeeds(f.Sync(t.Context()))
+				case n < 13:
+					_, err := f.Collect(t.Context(), CollectOptions{Floor: f.Head().Position, Full: true})
+					f.succeeds(err)
+				case n < 14:
+					backup := fmt.Sprint("/backup", step)
+					if head, err := f.Seed(t.Context(), backup); f.succeeds(err) {
+						after := f.afterPowerLoss(mem, backup)
+						require.Equal(t, head, after.Head())
+						after.requireSound()
+					}
+				case n < 17:
+					f.killAndRestart()
+					f.forgetUnapplied()
+				default:
+					after := f.afterPowerLoss(mem, opts.Dir)
+					require.GreaterOrEqual(t, after.Head().Position, f.Durable().Position)
+					after.requireSound()
+				}
+			}
+		})
+	}
+}
+
+// flakyFixture is on a disk whose syncs may fail.
+type flakyFixture struct{ *fixture }
+
+func (f *flakyFixture) succeeds(err error) bool {
+	if !errors.Is(err, syscall.EIO) {
+		require.NoError(f.t, err)
+	}
+	return err == nil
+}
+
+// forgetUnapplied takes the origin back to the store's head.
+func (f *flakyFixture) forgetUnapplied() {
+	o, head := f.origin, f.Head().Position
+	o.refs, o.heads, o.records = o.refsAt(head), o.heads[:head+1], o.records[:head]
+}
+
+func (f *flakyFixture) tryPush(commit chunktest.Commit) {
+	record := f.origin.set(f.t, branch(fmt.Sprint("b", f.Head().Position%3)), commit.Root)
+	f.succeeds(f.Apply(f.t.Context(), Batch{Record: record, Chunks: commit.Chunks}))
+	f.forgetUnapplied()
+}
+
+// tryShipment spools a tree and saves its stage. Another stage then finishes from whatever was saved.
+func (f *flakyFixture) tryShipment() {
+	ctx, tree, first := f.t.Context(), f.origin.Tree(spooledTree), f.NewStage()
+	f.putSpooled(first, tree.Chunks)
+	_, err := first.Save(ctx)
+	first.Close()
+	if !f.succeeds(err) {
+		return
+	}
+	_, lease, err := f.copySome(tree.Root, len(tree.Chunks)+1)
+	if !f.succeeds(err) {
+		f.succeeds(f.DropSavedStage(ctx))
+		return
+	}
+	defer lease.Release()
+	f.tryPush(chunktest.Commit{Root: tree.Root})
+}
