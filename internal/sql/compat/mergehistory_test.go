@@ -176,7 +176,6 @@ func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
 	server := compattest.Ours(t)
 	for _, f := range []forked{
 		{one: steps(dropNote, addNote), other: steps(dropNote, addNote, editNote)},
-		{one: steps(addMemo, "UPDATE t SET memo = note", dropNote, renameMemo), other: steps(editNote)},
 		{one: steps(dropNote, addNote, "CALL dolt_revert('HEAD', 'HEAD~1')"), other: steps(editNote)},
 		{one: steps(dropNote, "CALL dolt_revert('HEAD')"), other: steps(editNote)},
 		{one: steps("ALTER TABLE t ADD x INT", "ALTER TABLE t DROP x"), other: steps(editNote)},
@@ -185,6 +184,9 @@ func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
 		f.rows = "1,1,old column; 2,1,NULL"
 		f.check(t, server, notes...)
 	}
+	forked{
+		one: steps(addMemo, "UPDATE t SET memo = note", dropNote, renameMemo), other: steps(editNote), rows: "1,1,old column; 2,1,a",
+	}.check(t, server, slices.Concat(notes, steps("UPDATE t SET note = 'a' WHERE id = 2"))...)
 	// The branch that is merged in lacks the column only because it is older.
 	forked{
 		one: steps("CALL dolt_merge('old')"), other: steps("UPDATE t SET note = 'kept'"), rows: "1,2,kept",

@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
-const winnersUsage = "['--ours[=table]'|'--theirs[=table]']..."
+const choicesUsage = "['--ours[=table]'|'--theirs[=table]']..., ['--column=table.old=[new]']..."
 
 // choosing declares the flags that settle clashing rows. The function returned reads them.
 func (c *call) choosing() func() (table.Winners, error) {
@@ -41,14 +41,22 @@ func (c *call) choosing() func() (table.Winners, error) {
 }
 
 // merging declares the flags that all kinds of merge have. The function returned reads them, and begins the work.
-func (c *call) merging(meta *commit.Meta, winners *table.Winners) func() (*vcs.Tx, error) {
-	readMeta, readWinners := c.signing(), c.choosing()
+func (c *call) merging(meta *commit.Meta, choices *table.Choices) func() (*vcs.Tx, error) {
+	readMeta, readWinners, columns := c.signing(), c.choosing(), c.StringArray("column", nil, "")
 	return func() (_ *vcs.Tx, err error) {
 		if *meta, err = readMeta(); err != nil {
 			return nil, err
 		}
-		if *winners, err = readWinners(); err != nil {
+		if choices.Winners, err = readWinners(); err != nil {
 			return nil, err
+		}
+		if choices.Pairings, err = table.ParsePairings(*columns); err != nil {
+			return nil, err
+		}
+		for _, pairing := range choices.Pairings {
+			if err := c.checkTable(pairing.Table); err != nil {
+				return nil, err
+			}
 		}
 		return c.tx()
 	}
@@ -68,10 +76,10 @@ func (c *call) checkTable(name string) error {
 }
 
 func (c *call) merge() (sql.Row, error) {
-	const usage = "revision, ['--no-ff'|'--ff-only'|'--squash'], " + winnersUsage +
+	const usage = "revision, ['--no-ff'|'--ff-only'|'--squash'], " + choicesUsage +
 		", ['-m', message], ['--author', 'Name <email>']"
 	var options vcs.MergeOptions
-	begin := c.merging(&options.Meta, &options.Winners)
+	begin := c.merging(&options.Meta, &options.Choices)
 	c.BoolVar(&options.NoFastForward, "no-ff", false, "")
 	c.BoolVar(&options.OnlyFastForward, "ff-only", false, "")
 	c.BoolVar(&options.Squash, "squash", false, "")
@@ -115,9 +123,9 @@ func (c *call) pick(
 	revisions string, most int, do func(*vcs.Tx, vcs.PickOptions) (chunk.Addr, error),
 ) (sql.Row, error) {
 	var options vcs.PickOptions
-	begin := c.merging(&options.Meta, &options.Winners)
+	begin := c.merging(&options.Meta, &options.Choices)
 	c.BoolVar(&options.AllowEmpty, "allow-empty", false, "")
-	usage := revisions + ", " + winnersUsage + ", ['--allow-empty'], ['-m', message], ['--author', 'Name <email>']"
+	usage := revisions + ", " + choicesUsage + ", ['--allow-empty'], ['-m', message], ['--author', 'Name <email>']"
 	_, err := c.parse(1, most, usage)
 	if err != nil {
 		return nil, err

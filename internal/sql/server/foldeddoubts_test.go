@@ -250,7 +250,7 @@ func TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit(t *testing.T) {
 	}
 }
 
-func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEdit(t *testing.T) {
+func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEditOnceItsColumnsAreStated(t *testing.T) {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	c.must(addW, fillW, "CALL dolt_branch('work')", "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1",
@@ -260,11 +260,12 @@ func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEdit(t *testing.T) {
 	c.must("INSERT INTO t (id) VALUES (9)")
 	c.ask("CALL dolt_merge('added')")
 	require.Contains(t, []string{"", "30,300"}, c.ask("SELECT v, w FROM t WHERE id = 3"), "the values have changed places")
-	answer := c.ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "old-revert-of-swap-and-drop-clashes", "merge refused", func(t require.TestingT) {
-		require.Contains(t, answer, "merge successful")
-		assert.Equal(t, "10,1", c.ask("SELECT v, w FROM t WHERE id = 1"))
-	})
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "'--column=t.v=")
+	assert.Regexp(t, "merge refused.*'--column=t.w=", c.ask("CALL dolt_merge('edit', '--column=t.v=v')"))
+	for _, branch := range []string{"edit", "added"} {
+		c.must("CALL dolt_merge('" + branch + "', '--column=t.v=v', '--column=t.w=w')")
+	}
+	c.expect("SELECT * FROM t", "1,10,1; 2,20,5; 3,30,300; 9,NULL,NULL")
 }
 
 func TestANewRowKeepsItsValueAcrossARenameAndAnEarlierReleasesSquashOfARebuild(t *testing.T) {
@@ -317,9 +318,7 @@ func TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert(t *testi
 
 func TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended(t *testing.T) {
 	answer := mergeNewRowAcross(t, "a better message")
-	knownbug.Open(t, "unmarked-revert-tells-too-little", "x is NULL", func(t require.TestingT) {
-		assert.Regexp(t, "merge refused|x is 300", answer)
-	})
+	assert.Regexp(t, "merge refused|x is 300", answer)
 }
 
 func TestARowThatIsTakenBackAcrossARebuildWithAnotherColumnLosesNoValue(t *testing.T) {
@@ -339,9 +338,7 @@ func TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload(t *testing.T) 
 		"INSERT INTO t VALUES (1, 10), (2, 20)", forked, "INSERT INTO `db/edit`.t VALUES (3, 30)")
 	commitUnmarked(t, node, `Revert "all four"`)
 	answer := c.ask("CALL dolt_merge('edit')") + "; v is " + c.ask("SELECT v FROM t WHERE id = 3")
-	knownbug.Open(t, "unmarked-revert-tells-too-little", "v is NULL", func(t require.TestingT) {
-		assert.Regexp(t, "merge refused|v is 30", answer)
-	})
+	assert.Regexp(t, "merge refused|v is 30", answer)
 }
 
 func TestAReloadAfterAnEarlierReleasesSquashOfARebuildMerges(t *testing.T) {
@@ -354,12 +351,10 @@ func TestAReloadAfterAnEarlierReleasesSquashOfARebuildMerges(t *testing.T) {
 	c.expect("SELECT v FROM t", "10; 20; 30")
 }
 
-func TestANewRowMergesAfterTheRevertOfAnAdditionADropAndARebuild(t *testing.T) {
+func TestANewRowMergesAfterTheRevertOfAnAdditionADropAndARebuildOnceTheDropIsStated(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must(addW, "ALTER TABLE t DROP v", forked, "INSERT INTO `db/edit`.t VALUES (3, 300)", "CREATE TABLE fresh LIKE t",
 		"INSERT INTO fresh SELECT * FROM t", "RENAME TABLE t TO old, fresh TO t", "DROP TABLE old", "CALL dolt_revert('HEAD~6..HEAD')")
-	answer := c.ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "reverted-rebuild-clashes-needlessly", "may have put another in its place", func(t require.TestingT) {
-		assert.Contains(t, answer, "merge successful")
-	})
+	c.mergeAsAdvised("edit", "'--column=t.w='")
+	c.expect("SELECT * FROM t", "1,10; 2,20; 3,NULL")
 }

@@ -192,7 +192,7 @@ func TestAPushedCommitCannotHideADropFromMerges(t *testing.T) {
 func TestACopyIsFoundAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
 	ctx, node := t.Context(), newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
-	c.must("CALL dolt_branch('edit')", "INSERT INTO `db/edit`.t VALUES (3, 30)", "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = v + 1",
+	c.must("CALL dolt_branch('edit')", "INSERT INTO `db/edit`.t VALUES (3, 30)", "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = v",
 		"ALTER TABLE t DROP v", "ALTER TABLE t RENAME COLUMN tmp TO v", "ALTER TABLE t RENAME COLUMN v TO w")
 	refs, _ := remotetest.Refs(t, node, "db")
 	view, err := node.Read(ctx, repo.Need{})
@@ -211,7 +211,7 @@ func TestACopyIsFoundAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
 		return map[string]chunk.Addr{"refs/heads/old": asRoutine(refs["refs/heads/main"], 2).Addr}
 	})
 	c.must("USE `db/old`", "CALL dolt_merge('edit')")
-	c.expect("SELECT w FROM t ORDER BY id", "11; 21; 30")
+	c.expect("SELECT w FROM t ORDER BY id", "10; 20; 30")
 }
 
 func TestAColdPreviewDoesNotWaitForEachCommit(t *testing.T) {

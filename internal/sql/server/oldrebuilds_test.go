@@ -1,6 +1,7 @@
 package server
 
 import (
+	"regexp"
 	"slices"
 	"testing"
 
@@ -56,6 +57,12 @@ func TestARebuildInOneCommitThatGivesANameToAnotherColumnClashes(t *testing.T) {
 	assert.Contains(t, c.ask("CALL dolt_merge('added')"), "exchanged the names")
 }
 
+// mergeAsAdvised expects a clash that names some flags, and merges with them.
+func (c testClient) mergeAsAdvised(branch, flags string) {
+	assert.Regexp(c.t, "merge refused.*"+regexp.QuoteMeta(flags), c.ask("CALL dolt_merge('"+branch+"')"))
+	c.must("CALL dolt_merge('" + branch + "', " + flags + ")")
+}
+
 // migratedAlike runs statements on main and on edit, which then deletes a row of t.
 func migratedAlike(t *testing.T, before string, migration ...string) testClient {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
@@ -89,14 +96,12 @@ func TestAColumnThatARenamedRevertOfARebuildRestoresLosesNoValue(t *testing.T) {
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
 }
 
-func TestADeleteMergesAcrossAColumnThatWasCopiedTwice(t *testing.T) {
+func TestADeleteMergesAcrossAColumnThatWasCopiedTwiceOnceThatIsStated(t *testing.T) {
 	copied := []string{renamed("v", "old"), "ALTER TABLE t ADD v INT", "UPDATE t SET v = old", "ALTER TABLE t DROP old"}
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must(slices.Concat([]string{forked, "DELETE FROM `db/edit`.t WHERE id = 2", "INSERT INTO t VALUES (3, 30)"}, copied, copied)...)
-	answer := c.ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "column-copied-twice-clashes", "and dropped that too", func(t require.TestingT) {
-		assert.Contains(t, answer, "merge successful")
-	})
+	c.mergeAsAdvised("edit", "'--column=t.v=v'")
+	c.expect("SELECT * FROM t", "1,10; 3,30")
 }
 
 func TestANewRowKeepsItsValueInAColumnOfNullsThatWasCopiedAndRenamed(t *testing.T) {
@@ -104,7 +109,5 @@ func TestANewRowKeepsItsValueInAColumnOfNullsThatWasCopiedAndRenamed(t *testing.
 	c.must(addW, "UPDATE t SET w = NULL", forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)",
 		renamed("w", "old"), "ALTER TABLE t ADD w INT", "UPDATE t SET w = old", "ALTER TABLE t DROP old", renamed("w", "x"))
 	answers := c.ask("CALL dolt_merge('edit')") + c.ask("SELECT CONCAT('x is ', IFNULL(x, 'lost')) FROM t WHERE id = 3")
-	knownbug.Open(t, "null-column-copied-then-renamed-loses-value", "x is lost", func(t require.TestingT) {
-		assert.Regexp(t, "merge refused|x is 300", answers)
-	})
+	assert.Regexp(t, "merge refused|x is 300", answers)
 }

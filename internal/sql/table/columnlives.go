@@ -32,6 +32,8 @@ type columnLife struct {
 	names []string
 	// standsFor has the first tags of the columns at the start that it counts as: itself, and those that it is a copy of.
 	standsFor []uint64
+	// copyings are the steps by which it has come to count as others.
+	copyings []copying
 	// start is the default that the rows got when it was born.
 	start string
 	// again counts the columns of its name that were born on the way before it.
@@ -52,6 +54,8 @@ type buriedColumn struct {
 	// before is the last version of the table that had it, at that position.
 	before   *contents
 	position int
+	// beside has the lives of all the columns of before.
+	beside []columnLife
 	// hasCopy says that another column counts as this one, and mayBeRenamed that it went in a commit which does not tell
 	// whether a new column is its copy.
 	hasCopy, mayBeRenamed bool
@@ -140,6 +144,12 @@ func passesTag(old, later *layout.Layout) bool {
 // recreate is become for a table that was made anew.
 func (l *columnLives) recreate(later *contents, keepsTags bool, time int, leg Leg) {
 	sources := pairColumns(l.table.layout, later.layout, !keepsTags, leg.Origins)
+	for i := range sources { // a column that was brought back is not its namesake, even if this way has never lost it
+		_, isBroughtBack := leg.says(BroughtBack, &later.layout.Columns[i])
+		if _, continues := leg.says(Continues, &later.layout.Columns[i]); isBroughtBack && !continues {
+			sources[i] = -1
+		}
+	}
 	if !shareTag(l.table.layout, later.layout) && !leg.TellsAll && len(leg.Origins) == 0 {
 		l.weighFirstTags(sources, later, leg)
 	}
@@ -166,6 +176,9 @@ func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) 
 		} else {
 			next[i] = birth
 		}
+		if _, isInexact := leg.says(CopiedInexactly, column); isInexact && sources[i] >= 0 {
+			next[i].copyings = append(slices.Clip(next[i].copyings), copying{standsFor: next[i].standsFor})
+		}
 	}
 	for i := range l.buried {
 		b := &l.buried[i]
@@ -176,7 +189,7 @@ func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) 
 			heir := later.layout.ColumnByName(l.table.layout.Columns[i].Name)
 			mayBeCopied := heir >= 0 && next[heir].born && next[heir].bornAt == time && leg.leavesOpen(&later.layout.Columns[heir])
 			l.buried = append(l.buried, buriedColumn{
-				columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i, mayBeRenamed: mayBeCopied,
+				columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i, beside: l.columns, mayBeRenamed: mayBeCopied,
 			})
 		}
 	}
@@ -282,6 +295,8 @@ func (l *columnLives) rename(c *columnLife, name string, leg Leg) {
 
 // bequeath makes a column count as this one.
 func (b *buriedColumn) bequeath(c *columnLife) {
+	at := slices.IndexFunc(b.beside, func(then columnLife) bool { return then.tag == c.tag && then.bornAt == c.bornAt })
+	c.copyings = slices.Concat(c.copyings, b.copyings, []copying{{b.standsFor, b.before, b.position, at}})
 	c.standsFor, c.start, b.hasCopy = slices.Concat(c.standsFor, b.standsFor), b.start, true
 }
 

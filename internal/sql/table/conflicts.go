@@ -3,6 +3,7 @@ package table
 import (
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -35,13 +36,21 @@ func (w Winners) of(table string) Side {
 	return w[AnyTable]
 }
 
-// Merge is like the function in the mode MergeBranches, and settles the rows that clash.
-func (w Winners) Merge(ctx *sql.Context, store Store, branches Branches) (Merged, error) {
+// Choices are what the user has decided for a merge.
+type Choices struct {
+	Winners  Winners
+	Pairings []Pairing
+}
+
+// Merge is like the function in the mode MergeBranches, and settles the rows that clash. It fails if a pairing is of no use.
+func (c Choices) Merge(ctx *sql.Context, store Store, branches Branches) (Merged, error) {
 	m, err := newMerger(ctx, store, branches)
 	if err != nil {
 		return Merged{}, err
 	}
-	m.winners, m.replayable = w, m.changesOnlyRows()
+	m.winners, m.pairings = c.Winners, slices.Clone(c.Pairings)
+	m.statedSources = map[string][2][]int{}
+	m.replayable = m.changesOnlyRows() && len(c.Pairings) == 0
 	root, err := m.run(ctx)
 	return Merged{Root: root, Replayable: m.replayable, Retagged: m.retagged, EditBytes: m.editBytes}, err
 }

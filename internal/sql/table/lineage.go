@@ -187,14 +187,18 @@ type named struct {
 // kinship relates a table of the side to one of the base.
 type kinship struct {
 	// sources has the position in the base of each of the side's columns, or -1, and columns their lives.
-	sources []int
-	columns []columnLife
+	sources              []int
+	columns, baseColumns []columnLife
 	// replaced lists the side's columns that have no more than the name of their source.
 	replaced []int
 	// emptied lists those that one commit may have replaced, or else has only set to their defaults or brought back.
 	emptied []int
 	// doubtful lists the base's columns that the side lacks, but may have under another name.
 	doubtful []doubtfulColumn
+	// inexact lists the side's columns that count as their sources through a copy that had other values.
+	inexact []int
+	// unplaced lists the base's columns whose values have no sure home, and stated those of which a Pairing has spoken.
+	unplaced, stated []int
 	// passed, displaced, unsure and firstRows are as in tableLife.
 	passed, displaced, unsure bool
 	firstRows                 *contents
@@ -289,7 +293,7 @@ func (d *descent) findCopies(ctx *sql.Context, l *tableLife) error {
 }
 
 func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
-	k.columns, k.sources = is.columns, slices.Repeat([]int{-1}, len(is.columns))
+	k.columns, k.baseColumns, k.sources = is.columns, was.columns, slices.Repeat([]int{-1}, len(is.columns))
 	pairBy := func(match func(b, s *columnLife) bool) (paired []int) {
 		for i := range is.columns {
 			for j := range was.columns {

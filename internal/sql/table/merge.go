@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -85,6 +86,8 @@ func (m *merger) run(ctx *sql.Context) (chunk.Addr, error) {
 	}
 	if len(m.clashes) > 0 {
 		return chunk.Addr{}, &ClashError{Clashes: m.clashes}
+	} else if len(m.pairings) > 0 {
+		return chunk.Addr{}, m.pairings[0].Unused()
 	}
 	m.editBytes = m.root.PendingBytes()
 	return m.root.Flush(ctx)
@@ -99,6 +102,10 @@ type merger struct {
 	listed             RowChanges
 	clashes            []string
 	winners            Winners
+	// pairings has those that no table has taken yet.
+	pairings []Pairing
+	// statedSources has those of ours and of theirs, for each table that has taken some.
+	statedSources map[string][2][]int
 	// replayable and retagged are as in Merged, for what has been merged so far.
 	replayable, retagged bool
 	editBytes            int
@@ -261,17 +268,21 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 		return m.clash("table %s: both sides created it", r.name)
 	} else if r.byUs.isStranger(r.base, r.ours) || r.byThem.isStranger(r.base, r.theirs) {
 		return m.clash("table %s: %v", r.name, errInconvertible)
-	} else if r.byUs.unsure || r.byThem.unsure {
-		return m.clash("table %s: one commit either exchanged the names of its columns or loaded it anew", r.name)
-	} else if r.byUs.isCopiedTwice || r.byThem.isCopiedTwice {
-		return m.clash("table %s: one side replaced a column by a copy, and dropped that too or gave the old name to another", r.name)
 	}
 	r.bothPassed = r.byUs.passed && r.byThem.passed
 	if err := cmp.Or(suspectDrops(ctx, m.root.store, m.branches.ForeignToUs, r.ours, &r.byUs),
 		suspectDrops(ctx, m.root.store, m.branches.ForeignToThem, r.theirs, &r.byThem)); err != nil {
 		return err
 	}
+	if err := r.heedPairings(); err != nil {
+		return err
+	} else if clash := r.refuseUnpaired(); clash != nil {
+		return m.clash("table %s: %v", r.name, clash)
+	}
 	stale := r.joinReplacements()
+	r.byUs.findUnplaced()
+	r.byThem.findUnplaced()
+	r.advice = r.advise()
 	isRetagged, err := r.retag()
 	if err != nil {
 		return err
@@ -280,7 +291,9 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 	if err = r.chooseSide(ctx); err == nil {
 		err = r.mergeRows(ctx, stale)
 	}
-	if isConflict(err) {
+	if errors.Is(err, errInconvertible) && len(r.advice) > 0 {
+		return m.clash("table %s: %v%s", r.name, err, r.advice[slices.Min(slices.Collect(maps.Keys(r.advice)))])
+	} else if isConflict(err) {
 		return m.clash("table %s: %v", r.name, err)
 	} else if err != nil || !isRetagged {
 		return err

@@ -18,7 +18,7 @@ func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_,
 		if base.Exists() {
 			err = r.refuseDroppedEdit(ctx, coder, base, theirs)
 		} else {
-			err = r.refuseDoubtfulLoss(theirs)
+			err = cmp.Or(r.refuseDoubtfulLoss(theirs), r.refuseUnplaced(theirs))
 		}
 	}
 	if err != nil {
@@ -32,7 +32,7 @@ func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coder, base, thei
 		if same, err := coder.Same(ctx, i, base, theirs); err != nil {
 			return err
 		} else if !same && !column.Generated && sameColumn(r.theirs.layout, i, r.ours.layout) < 0 {
-			return rowClash("one side changed " + column.Name + " and the other dropped that column")
+			return rowClash("one side changed " + column.Name + " and the other dropped that column" + r.advice[column.Tag])
 		}
 	}
 	return nil
@@ -43,11 +43,10 @@ func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
 	l := r.theirs.layout
 	hasValue := func(at int) bool { return at >= 0 && !l.Columns[at].Generated && theirs.At(l.Columns[at].Place) != nil }
 	for _, column := range r.byUs.doubtful {
-		name := l.Columns[column.at].Name
-		namesake := r.ours.layout.ColumnByName(name)
+		namesake := r.ours.layout.ColumnByName(l.Columns[column.at].Name)
 		isSucceeded := hasValue(column.heir) || namesake >= 0 && hasValue(sameColumn(r.ours.layout, namesake, l))
 		if hasValue(column.at) && !isSucceeded {
-			return rowClash("one side set " + name + ", and the other dropped that column and may have put another in its place")
+			return r.lostValueClash(&l.Columns[column.at])
 		}
 	}
 	return nil
@@ -122,15 +121,29 @@ func convertValues(ctx *sql.Context, from, to *coder, row layout.Row, added sql.
 func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) error {
 	const replaced = "dropped that column and added one of the same name"
 	const emptied = "emptied that column in one commit, which may have dropped it and added it again, or may have brought back an earlier one"
-	var emptiedByThem []int
+	const copied = "replaced that column by one that did not have exactly its values"
+	var emptiedByUs, copiedByUs, emptiedByThem, copiedByThem []int
+	for _, at := range r.byUs.emptied {
+		if slices.Contains(r.byUs.inexact, at) {
+			copiedByUs = append(copiedByUs, at)
+		} else {
+			emptiedByUs = append(emptiedByUs, at)
+		}
+	}
 	for _, at := range r.byThem.emptied {
-		if own := sameColumn(r.theirs.layout, at, r.ours.layout); own >= 0 && !slices.Contains(r.byUs.replaced, own) {
+		switch own := sameColumn(r.theirs.layout, at, r.ours.layout); {
+		case own < 0 || slices.Contains(r.byUs.replaced, own):
+		case slices.Contains(r.byThem.inexact, at):
+			copiedByThem = append(copiedByThem, own)
+		default:
 			emptiedByThem = append(emptiedByThem, own)
 		}
 	}
 	return cmp.Or(
 		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.replaced, base, theirs, ours, replaced)),
-		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.emptied, base, theirs, ours, emptied)),
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, emptiedByUs, base, theirs, ours, emptied)),
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, copiedByUs, base, theirs, ours, copied)),
+		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, copiedByThem, base, ours, theirs, copied)),
 		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, emptiedByThem, base, ours, theirs, emptied)))
 }
 
@@ -151,8 +164,8 @@ func (r *rowMerger) refuseValuesIn(ctx *sql.Context, columns []int, base, edited
 		}
 		if err != nil {
 			return err
-		} else if !kept {
-			return rowClash("one side set " + r.ours.layout.Columns[i].Name + ", and the other " + othersDeed)
+		} else if column := &r.ours.layout.Columns[i]; !kept {
+			return rowClash("one side set " + column.Name + ", and the other " + othersDeed + r.advice[column.Tag])
 		}
 	}
 	return nil

@@ -25,6 +25,11 @@ type trio struct {
 
 func (t *trio) swap() { t.ours, t.theirs, t.byUs, t.byThem = t.theirs, t.ours, t.byThem, t.byUs }
 
+// sides yields ours, and then theirs.
+func (t *trio) sides(yield func(*kinship, *contents) bool) {
+	_ = yield(&t.byUs, t.ours) && yield(&t.byThem, t.theirs)
+}
+
 // identify takes the tables of one name. If both sides have given that to the same table, the base is that table.
 func (t *trio) identify(ctx *sql.Context) (err error) {
 	m, store, b := t.merger, t.root.store, &t.branches
@@ -43,12 +48,13 @@ func (t *trio) identify(ctx *sql.Context) (err error) {
 		return err
 	}
 	t.base = base.contents
-	t.byUs, ourErr = b.ToOurs.relate(ctx, store, base, named{t.name, t.ours})
-	t.byThem, theirErr = b.ToTheirs.relate(ctx, store, base, named{t.name, t.theirs})
+	t.byUs, ourErr = b.ToOurs.relateForMerge(ctx, store, base, named{t.name, t.ours})
+	t.byThem, theirErr = b.ToTheirs.relateForMerge(ctx, store, base, named{t.name, t.theirs})
 	if err := cmp.Or(ourErr, theirErr); err != nil {
 		return err
 	}
 	t.byUs.replaced, t.byThem.replaced = heededReplacements(t.ours, t.byUs, t.byThem), heededReplacements(t.theirs, t.byThem, t.byUs)
+	t.doubtInexactCopies()
 	return nil
 }
 

@@ -40,6 +40,9 @@ func (m *merger) retagEnd(ctx *sql.Context, side *rootValue, end *serial.Foreign
 	if err := t.identify(ctx); err != nil || t.byUs.sources == nil {
 		return err
 	}
+	if stated, found := m.statedSources[name]; found {
+		t.byUs.sources, t.byThem.sources = stated[0], stated[1]
+	}
 	// positionsIn leads to the base from a table that has the schema of one of the three.
 	positionsIn := func(table *contents) []int {
 		switch table.layout.ID {

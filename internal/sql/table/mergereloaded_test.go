@@ -19,7 +19,7 @@ func TestReloadingTheIndexThatDoltMadeForAForeignKeyChangesNoSchema(t *testing.T
 	reloaded := f.commit(base, "DROP TABLE t", create, fill+", (2, 1)")
 	altered := f.commit(base, "ALTER TABLE t ADD lanes INT DEFAULT 7")
 	for _, sides := range [][2]chunk.Addr{{reloaded, altered}, {altered, reloaded}} {
-		merged, err := Winners{}.Merge(f.open(base).ctx, f.store, Branches{Base: base, Ours: sides[0], Theirs: sides[1]})
+		merged, err := Choices{}.Merge(f.open(base).ctx, f.store, Branches{Base: base, Ours: sides[0], Theirs: sides[1]})
 		require.NoError(t, err)
 		assert.Equal(t, "2", f.open(merged.Root).ask("SELECT COUNT(*) FROM t WHERE p = 1 AND lanes = 7"))
 	}

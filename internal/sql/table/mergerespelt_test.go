@@ -32,11 +32,11 @@ func TestATableThatOnlyGotTheNotesOfItsTypesMayBeDroppedByTheOtherSide(t *testin
 	for _, removal := range []string{"DROP TABLE t", "RENAME TABLE t TO u"} {
 		gone := f.commit(base, removal)
 		for _, sides := range [][2]chunk.Addr{{noted, gone}, {gone, noted}} {
-			merged, err := Winners{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: sides[0], Theirs: sides[1]})
+			merged, err := Choices{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: sides[0], Theirs: sides[1]})
 			require.NoError(t, err)
 			assert.Equal(t, gone, merged.Root)
 		}
-		_, err := Winners{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: edited, Theirs: gone})
+		_, err := Choices{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: edited, Theirs: gone})
 		assert.ErrorContains(t, err, "one side dropped it")
 	}
 }

@@ -27,6 +27,8 @@ type rowMerger struct {
 	bothPassed bool
 	// counterTags are the stored tags of the AUTO_INCREMENT column.
 	counterTags []uint64
+	// advice ends the text of a clash over a column in doubt, which it has by tag.
+	advice map[uint64]string
 	// start gives the columns that ours has added the values that they began with.
 	start *coder
 	// few has their differences if those are not many, and is otherwise nil.

@@ -40,6 +40,8 @@ const (
 	DroppedWithTag
 	// MayBeAddedAgain says that one commit of Dolt's has left the signs of that. It is no part of a Leg.
 	MayBeAddedAgain
+	// CopiedInexactly says that it continues a column only through a copy that had other values.
+	CopiedInexactly
 	// bornElsewhere has the life of a new column. It is not stored.
 	bornElsewhere
 )
@@ -148,11 +150,11 @@ func (b Branches) brought(ctx *sql.Context, store Store, result named, was map[s
 		return t, cmp.Or(baseErr, theirErr)
 	}
 	t.base = onBase.contents
-	if t.byThem, err = b.ToTheirs.relate(ctx, store, onBase, named{t.name, t.theirs}); err != nil ||
-		t.layout.ID == t.ours.layout.ID && t.byThem.followsTags(t.base, t.theirs) {
+	if t.byThem, err = b.ToTheirs.relateForMerge(ctx, store, onBase, named{t.name, t.theirs}); err != nil ||
+		t.layout.ID == t.ours.layout.ID && t.byThem.followsTags(t.base, t.theirs) && t.byThem.inexact == nil {
 		return t, err
 	}
-	t.byUs, err = b.ToOurs.relate(ctx, store, onBase, t.ours)
+	t.byUs, err = b.ToOurs.relateForMerge(ctx, store, onBase, t.ours)
 	return t, err
 }
 
@@ -212,6 +214,9 @@ func (t *broughtTable) columnOrigins() (origins []Origin) {
 			say(AddedAgain, "", nil)
 		case source >= 0 && (source != assumed[i] || isAmbiguous && source != i):
 			say(Continues, old.Columns[source].Name, nil)
+		}
+		if source >= 0 && slices.Contains(t.byThem.inexact, theirs) && !slices.Contains(t.byUs.inexact, source) {
+			say(CopiedInexactly, "", nil)
 		}
 		if source < 0 && theirs >= 0 && t.byThem.columns[theirs].born {
 			life := &t.byThem.columns[theirs]

@@ -171,8 +171,12 @@ func (t *Traces) noteColumns(table string, old, later *layout.Layout, origins []
 		return
 	}
 	sources := pairColumns(old, later, false, origins)
+	isInexact := func(at int) bool {
+		_, found := Leg{Origins: origins}.says(CopiedInexactly, &later.Columns[at])
+		return found
+	}
 	for i, column := range old.Columns {
-		if at := slices.Index(sources, i); at < 0 || later.Columns[at].Tag != column.Tag {
+		if at := slices.Index(sources, i); at < 0 || later.Columns[at].Tag != column.Tag || isInexact(at) {
 			t.events = append(t.events, columnEvent{dropped, table, column.Tag})
 		}
 	}

@@ -30,7 +30,7 @@ func (m merging) source() tree.Source {
 
 // mergeRoots merges the tables of two commits. If they have several bases, no one of those is what both started from:
 // against it, undoing a change of another would look like no change. So the bases are merged first, as git does.
-func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, winners table.Winners) (table.Merged, error) {
+func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, choices table.Choices) (table.Merged, error) {
 	if err := ctx.Err(); err != nil {
 		return table.Merged{}, err
 	}
@@ -40,28 +40,28 @@ func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, winne
 	}
 	base, err := m.joinBases(ctx, bases)
 	if _, clash := errors.AsType[*table.ClashError](err); clash {
-		return m.mergeOnEach(ctx, bases, ours, theirs, winners)
+		return m.mergeOnEach(ctx, bases, ours, theirs, choices)
 	} else if err != nil {
 		return table.Merged{}, err
 	}
-	return m.mergeOn(ctx, base, ours, theirs, winners)
+	return m.mergeOn(ctx, base, ours, theirs, choices)
 }
 
 func (m merging) mergeOn(
-	ctx *sql.Context, base, ours, theirs *commit.Commit, winners table.Winners,
+	ctx *sql.Context, base, ours, theirs *commit.Commit, choices table.Choices,
 ) (table.Merged, error) {
 	branches, err := m.branches(ctx, base, ours, theirs)
 	if err != nil {
 		return table.Merged{}, err
 	}
-	return winners.Merge(ctx, m.store, branches)
+	return choices.Merge(ctx, m.store, branches)
 }
 
 // joinBases makes a commit that no ref will reach.
 func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Commit, error) {
 	joined := bases[0]
 	for _, base := range bases[1:] {
-		merged, err := m.mergeRoots(ctx, joined, base, nil)
+		merged, err := m.mergeRoots(ctx, joined, base, table.Choices{})
 		if err != nil {
 			return nil, err
 		}
@@ -75,11 +75,11 @@ func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Co
 
 // mergeOnEach is for bases that clash with each other. It succeeds only if the choice among them makes no difference.
 func (m merging) mergeOnEach(
-	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit, winners table.Winners,
+	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit, choices table.Choices,
 ) (table.Merged, error) {
 	var agreed chunk.Addr
 	for i, base := range bases {
-		merged, err := m.mergeOn(ctx, base, ours, theirs, winners)
+		merged, err := m.mergeOn(ctx, base, ours, theirs, choices)
 		if err != nil {
 			return table.Merged{}, err
 		}

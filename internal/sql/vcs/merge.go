@@ -16,8 +16,8 @@ type MergeOptions struct {
 	commit.Meta
 	NoFastForward, OnlyFastForward bool
 	// Squash makes a commit whose only parent is ours.
-	Squash  bool
-	Winners table.Winners
+	Squash bool
+	table.Choices
 }
 
 // mergePrefix begins the usual message of a merge, here and in Dolt.
@@ -69,6 +69,8 @@ func (c *change) merge(
 	switch {
 	case err != nil:
 		return Outcome{}, nil, err
+	case len(options.Pairings) > 0 && (base.Addr == ours.Addr || base.Addr == theirs.Addr):
+		return Outcome{}, nil, options.Pairings[0].Unused()
 	case base.Addr == theirs.Addr:
 		return Outcome{Head: ours.Addr}, nil, nil
 	case base.Addr == ours.Addr && !options.NoFastForward && !options.Squash:
@@ -76,7 +78,7 @@ func (c *change) merge(
 	case options.OnlyFastForward:
 		return Outcome{}, nil, fmt.Errorf("%w: it is not a fast-forward", ErrMergeRefused)
 	}
-	merged, err := c.merging().mergeRoots(ctx, ours, theirs, options.Winners)
+	merged, err := c.merging().mergeRoots(ctx, ours, theirs, options.Choices)
 	if err != nil {
 		return Outcome{}, nil, refuseClash(err)
 	}

@@ -31,6 +31,7 @@ var originLines = []originLine{
 	{table.MayBeAddedAgain, false, "Perhaps dropped and added again: table %q"},
 	{table.BroughtBack, true, "Brought back: column %q of table %q from before %q others"},
 	{table.DroppedWithTag, true, "Brought back: column %q of table %q after it had the tag %q"},
+	{table.CopiedInexactly, true, "Copied inexactly: column %q of table %q"},
 	{table.Began, true, "First default: column %q of table %q had %q"},
 }
 

@@ -19,7 +19,7 @@ type PickOptions struct {
 	// KeepAuthor gives a cherry-pick the author of the commit that it copies.
 	KeepAuthor bool
 	AllowEmpty bool
-	Winners    table.Winners
+	table.Choices
 }
 
 // span is the change that a revision made to its first parent, or all that a range such as "a..b" changed.
@@ -30,6 +30,9 @@ type span struct {
 
 // Revert adds one commit for each revision or range, which undoes its change. It adds all or none.
 func (t *Tx) Revert(ctx *sql.Context, at Name, specs []string, options PickOptions) (chunk.Addr, error) {
+	if len(specs) > 1 && len(options.Pairings) > 0 {
+		return chunk.Addr{}, errors.New("--column takes one revision or range, since a name may mean another column in each")
+	}
 	return t.pickEach(ctx, at, specs, func(c *change, head *commit.Commit, picked span) (*commit.Commit, error) {
 		message, err := c.merging().revertMessage(ctx, options.Message, picked)
 		if err != nil {
@@ -128,7 +131,7 @@ func (c *change) pick(ctx *sql.Context, head, from, to *commit.Commit, options P
 	if from.Root == to.Root && !options.AllowEmpty {
 		return nil, errors.New("nothing to commit: that revision changes no table")
 	}
-	merged, err := c.merging().mergeOn(ctx, from, head, to, options.Winners)
+	merged, err := c.merging().mergeOn(ctx, from, head, to, options.Choices)
 	if err != nil {
 		return nil, refuseClash(err)
 	}

@@ -96,7 +96,7 @@ func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
 	}
 	m = afresh()
 	chunks.Calls()
-	merged, err := m.mergeRoots(ctx, main, old, nil)
+	merged, err := m.mergeRoots(ctx, main, old, table.Choices{})
 	require.NoError(t, err)
 	_, err = m.commit(ctx, merged.Root, commit.Meta{}, main, old)
 	require.NoError(t, err)
