@@ -37,6 +37,16 @@ const (
 // CapabilityPreparedResults is CLIENT_PS_MULTI_RESULTS: a prepared statement may have several results.
 const CapabilityPreparedResults = 1 << 18
 
+// compressionCapabilities are CLIENT_COMPRESS and CLIENT_ZSTD_COMPRESSION_ALGORITHM. A client that heeds the greeting
+// clears them. Any other would compress all that follows its login, and wait for ever for an answer in kind.
+// The other capabilities that are not offered refuse nobody: clients name them to any server, and use them if it agrees.
+const compressionCapabilities = 1<<5 | 1<<26
+
+const erWrongCompression = 3922
+
+var errCompression = mysql.NewSQLError(erWrongCompression, mysql.SSUnknownSQLState,
+	"this server offers no compression; turn it off in the client")
+
 // ErrPasswordWithoutTLS is for a client that has a password, and no safe way to send it.
 var ErrPasswordWithoutTLS = errors.New("a password is accepted only over TLS")
 
@@ -61,7 +71,8 @@ func isScramble(response []byte) bool { return len(response) > 1 }
 // with them.
 func newChallenge() string { return rand.Text()[:20] }
 
-// Greet opens the conversation, and goes on inside TLS if config is not nil and the client wishes.
+// Greet opens the conversation, and goes on inside TLS if config is not nil and the client wishes. A client that insists
+// on compression is sent an error.
 func (c *Conn) Greet(id uint32, config *tls.Config) (Login, error) {
 	offered := uint32(serverCapabilities)
 	if config != nil {
@@ -77,7 +88,8 @@ func (c *Conn) Greet(id uint32, config *tls.Config) (Login, error) {
 		return Login{}, err
 	}
 	first := NewParser(packet)
-	c.Capabilities = first.Uint32() & offered
+	wanted := first.Uint32()
+	c.Capabilities = wanted & offered
 	if !c.Has(mysql.CapabilityClientProtocol41) {
 		return Login{}, errors.New("the client's protocol is older than MySQL 4.1")
 	}
@@ -87,6 +99,10 @@ func (c *Conn) Greet(id uint32, config *tls.Config) (Login, error) {
 		if packet, err = c.readPacket(loginBytes); err != nil {
 			return Login{}, err
 		}
+	}
+	if last := NewParser(packet); (wanted|last.Uint32())&compressionCapabilities != 0 {
+		c.WriteError(errCompression)
+		return Login{}, errCompression
 	}
 	return c.parseLogin(NewParser(packet))
 }
