@@ -58,3 +58,35 @@ mydumper 0.10 on six tables, under a writer that changes all six in each transac
 | With the rule | 0 of 80 | 0 |
 
 Other transactions pay nothing. A consistent snapshot looks at each of the node's sessions once.
+
+## From guesses to a contract
+
+At 62e3f35c other reads went on, and `UNLOCK TABLES` guessed from process ids whether one had been a worker. Two cases on the lock's own node
+[still tore a dump](bugs/parallel-dump-still-torn.md) in silence. No guess can be right, since a worker and an application send the same bytes. So the
+operator now tells them apart, by account: a read lock covers its own account on its own node, and what cannot share its position gets error 1297.
+
+| Choice | Why |
+|---|---|
+| A read is refused before it runs, by its syntax. The fast path declines while the account holds a global lock | One check serves text, prepared statements and cursors, and a refused read leaves no mark that would fail the dump |
+| Writes, `BEGIN` and statements that read no data go on | An application that shares the account still writes, and its pool still connects |
+| A transaction that began past the lock can never read | A worker may first read after `UNLOCK TABLES`, or after the holder has disconnected |
+| A session that has written, or read past the lock, is no longer exempt | Under a table lock, MySQL lets a worker do both. And a failed write, or a pooled connection's old doubt, counted too |
+| Only a later position than the lock's is refused | Open transactions go on, and of two global locks the older wins |
+| The cover lasts until the lock is released, also past `max_transaction_age` | Or else a slow script would be torn in silence. The error names the connection to kill |
+| `mysqldump --lock-all-tables` is not exempt, though it has no workers | That would be one more guess by the program's name. It is the largest cost below |
+
+**A wrong guess.** The first build refused every `SHOW` of definitions, and `mydumper --less-locking` failed 10 times of 10: it lists the tables on a
+connection without a snapshot. Letting that through would leave out a table that was dropped meanwhile. So the lock's own program is shown the lock's position.
+
+The real tools dumped six tables of 20,000 rows, ten times each from a replica and from a primary, under a writer that changed all six in each transaction.
+An application read one row every few milliseconds on the same node. All were root. None of these 220 dumps failed or was torn, and no write failed.
+
+| Dump | Application's reads refused |
+|---|--:|
+| `mysqldump` 9.6 and `mariadb-dump`, by default and with `--single-transaction` | 0 |
+| The same with `--lock-all-tables` | 75 to 81 % |
+| mydumper 0.10, by default, with `--trx-consistency-only` and with `--less-locking` | 11 to 23 %, of a dump of 0.2 s |
+| mydumper with `--lock-all-tables`, which takes table locks | 0 |
+| mydumper, and `mysqldump --lock-all-tables`, as a user of their own (ten more each) | 0 |
+
+Of 70 pairs of dumps that began within 0.2 s of each other as one user, one of the two was refused in 43. None was torn.

@@ -17,7 +17,7 @@ transaction `WITH CONSISTENT SNAPSHOT`, or a read lock of its own, and the row w
 **Test.** "a session that has read something newer than a read lock does not go back to it", in
 `internal/sql/server/testdata/isolation.txt`.
 
-**Cost.** A worker that read a table outside its snapshot, after the lock, would get a position of its own. Those of
+**Cost.** A worker that read a table outside its snapshot, after the lock, got a position of its own, and is now refused. Those of
 mydumper 0.10 do not. A new connection of the dump's user could still go back, until
 [only the lock's own process shared it](../one-position-for-a-dump.md#from-a-user-to-a-program)
 (`TestAReadLockTakesNoOtherProgramBack`).

@@ -15,5 +15,6 @@ marked as abandoned while it was still in the list that each new statement consu
 
 **Test.** `TestKillReturnsOnlyOnceTheConnectionHoldsNothing` in `internal/sql/server`, and
 `TestALockIsNotAbandonedWhileANewStatementCanFindIt` in `internal/sql/engine`. Each failed 10 times of 10 without the fix.
+The tests of the worker have gone since: it is now [refused whatever becomes of the lock](parallel-dump-still-torn.md).
 
 **Cost.** None.

@@ -118,10 +118,7 @@ func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot b
 		s.traits = inherited
 	}
 	if snapshot && !s.traits.isolation.followsCommits() {
-		if err := s.joinReadLocks(ctx); err != nil {
-			return err
-		}
-		if err := s.matchLocksElsewhere(ctx); err != nil {
+		if err := s.openSnapshot(ctx); err != nil {
 			return err
 		}
 	} else if !s.tx.ReadEarly(ctx, repo.ForTransaction) {
@@ -129,6 +126,7 @@ func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot b
 			return err
 		}
 	}
+	s.notePassedLock()
 	if access != "" {
 		s.traits.readOnly = access == sqlparser.TxReadOnly
 	}

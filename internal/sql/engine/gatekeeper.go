@@ -51,6 +51,9 @@ func (s admission) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 	if err := s.checkPosition(ctx); err != nil {
 		return err
 	}
+	if err := s.admitUnderLocks(ctx, ast); err != nil {
+		return err
+	}
 	return s.holdLocks(ctx)
 }
 

@@ -172,17 +172,11 @@ func (p *lockPost) awaitWithdrawal(ctx context.Context) (missed bool) {
 }
 
 // matchLocksElsewhere refuses a new snapshot unless it is at the position of its program's read locks on other nodes.
-func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
+func (s boundaries) matchLocksElsewhere(ctx *sql.Context) error {
 	note, isDue := s.newLockNote()
 	if !isDue || s.lockWatch != nil && s.tx.sharesLocks { // a holder works for its own lock
 		return nil
 	}
-	defer func() {
-		if err != nil {
-			s.tx.Leave()
-			s.tx.joined, s.tx.sharesLocks = time.Time{}, false
-		}
-	}()
 	news, err := s.askForLocks(ctx, note)
 	// In MySQL no worker could have written.
 	locks := slices.DeleteFunc(news.Elsewhere, func(lock reflog.Position) bool { return s.lastWrite > lock })

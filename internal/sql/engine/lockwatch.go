@@ -13,17 +13,19 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// A worker of a parallel dump that does not share the position of the read lock may be shown a later one. Then UNLOCK
-// TABLES fails. Nothing says who is a worker. If the holder's program reads at the lock's position, they are its other
-// sessions. Otherwise a global lock was taken for somebody else, who may be any reader on the node.
+// Two kinds of worker are not refused by lockcover.go, and may be shown a later position than the lock's: one of another
+// account, and one that opens no consistent snapshot under a table lock. Where a lock looks as if it was taken for such
+// workers, UNLOCK TABLES fails.
 
 var errPassedLock = &table.ClashError{Clashes: []string{
 	"the lock is released, but it stops no writer, and a connection has read past it; " +
 		"the workers of a dump must be connections of the locking process, and START TRANSACTION WITH CONSISTENT SNAPSHOT",
 }}
 
-// lockWatch notes who reads during a read lock. It outlasts the lock's view, which expires.
+// lockWatch stands for a read lock until that is released, and notes who reads. It outlasts the lock's view, which expires.
 type lockWatch struct {
+	// session is the holder. Others may use only its client.
+	session  *Session
 	account  reflog.Author
 	holder   program
 	position reflog.Position
@@ -31,13 +33,13 @@ type lockWatch struct {
 	tables []lockedTable
 	post   *lockPost
 
-	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
+	usedByHolder, usedByProgram atomic.Bool
+	// passedByProgram counts under a table lock, and passedByOthers, which is of other accounts, under the global one.
+	passedByProgram, passedByOthers atomic.Bool
 	// shared says that another session has opened a consistent snapshot under the lock.
 	shared atomic.Bool
 	// seenPast says that the program has read or written at a later position, in a session that may be no worker.
 	seenPast atomic.Bool
-	// unlocked is set by UNLOCK TABLES, and abandoned if the lock ends without that.
-	unlocked, abandoned atomic.Bool
 }
 
 // lockWatches are those of all sessions. Each statement reads the list, which is replaced and never changed.
@@ -64,9 +66,7 @@ func (s *Session) setLockWatch(w *lockWatch) {
 	list := slices.DeleteFunc(append(slices.Clone(ws.all()), w),
 		func(listed *lockWatch) bool { return listed == nil || listed == s.lockWatch })
 	ws.list.Store(&list)
-	// The list comes first, so that a worker which has been told of the lock's end cannot pass it again.
 	if old := s.lockWatch; old != nil {
-		old.abandoned.Store(!old.unlocked.Load())
 		old.post.end()
 	}
 	s.lockWatch = w
@@ -103,10 +103,7 @@ func (s *Session) tellLockWatches() {
 		case !mayBeWorker, s.lastWrite > w.position: // in MySQL no worker could have written
 		case s.tx.Position() > w.position && isOwn && !s.tx.sharesLocks:
 			w.passedByProgram.Store(true)
-			if w.tables == nil {
-				s.tx.passedLock = w
-			}
-		case s.tx.Position() > w.position && !isOwn:
+		case s.tx.Position() > w.position && w.account != s.current.rights.Author:
 			w.passedByOthers.Store(true)
 		case w == s.lockWatch:
 			w.usedByHolder.Store(true)
@@ -140,15 +137,6 @@ func (w *lockWatch) isOfProgram(s *Session) bool {
 	return w.account == s.current.rights.Author && w.holder == s.client.program()
 }
 
-// checkPassedLock tells a worker what UNLOCK TABLES would have told the holder, if that has left without it.
-func (s admission) checkPassedLock() error {
-	if w := s.tx.passedLock; w != nil && w.abandoned.Load() {
-		s.tx.Finish()
-		return errPassedLock
-	}
-	return nil
-}
-
 // checkWorkers follows the release of a read lock. w may be nil.
 func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) (err error) {
 	if w == nil {
@@ -156,13 +144,12 @@ func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) (err error) {
 	}
 	isPassed, isForWorkers := w.passedByProgram.Load(), true
 	if w.tables == nil {
-		isForOthers := !w.usedByHolder.Load() && !w.usedByProgram.Load()
-		isPassed = isPassed || isForOthers && w.passedByOthers.Load()
+		isPassed = w.passedByOthers.Load() && !w.usedByHolder.Load() && !w.usedByProgram.Load()
 	} else {
 		// A table lock that its holder has used itself is an ordinary one, whatever else its program reads.
 		var isOvertaken bool
 		if !w.usedByHolder.Load() {
-			if isOvertaken, err = s.haveChanged(ctx, w.tables); err != nil && isPassed {
+			if isOvertaken, err = s.isOvertaken(ctx, w.tables); err != nil && isPassed {
 				return err
 			}
 		}

@@ -62,7 +62,7 @@ func (s *Session) Lookup(
 	s.lookups.task.Restart()
 	s.current.params = params
 	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
-		if (admission{s}).checkPosition(ctx) != nil {
+		if (admission{s}).isUnderGlobalLock() || (admission{s}).checkPosition(ctx) != nil {
 			return fastpath.ErrDeclined
 		}
 		last, err = statement.Run(ctx, lookupSource{s}, s.sendBatch)

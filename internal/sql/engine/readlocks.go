@@ -19,7 +19,7 @@ import (
 
 // A parallel dump holds a read lock while its workers open their snapshots, and counts on nothing changing meanwhile.
 // Here writers do not wait for the lock. So a transaction WITH CONSISTENT SNAPSHOT takes the position of the read lock
-// that its own program holds on this node, or is refused. No other program is ever shown that position.
+// that its own program holds on this node. No other program is ever shown that position: lockcover.go refuses those.
 
 // readLock is a position that a session keeps for the snapshots of its program.
 type readLock struct {
@@ -113,7 +113,8 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, opening 
 			return err
 		}
 		s.setLockWatch(&lockWatch{
-			account: s.current.rights.Author, holder: lock.holder, position: view.Position(), tables: lock.tables, post: post,
+			session: s, account: s.current.rights.Author, holder: lock.holder,
+			position: view.Position(), tables: lock.tables, post: post,
 		})
 	}
 	lock.watch = s.lockWatch
@@ -147,39 +148,36 @@ func (r refusedSnapshot) Error() string {
 
 func (refusedSnapshot) Unwrap() error { return repo.ErrStale }
 
-// joinReadLocks fixes the position of a new transaction, at one that agrees with all read locks of its program.
-func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
-	// Taken before the view, these are no newer than it.
-	locks := s.engine.readLocksOf(s.current.rights.Author)
-	var heeded, others []*readLock
-	defer func() {
-		s.tx.sharesLocks = err == nil && len(heeded) > 0
-		for _, lock := range locks {
-			lock.view.Release()
-		}
-		if err != nil {
-			s.tx.Leave()
-			s.tx.joined = time.Time{}
-		}
-	}()
-	for _, lock := range locks {
-		switch {
-		case max(s.lastRead, s.lastWrite) > lock.view.Position() || s.doubt != 0:
-			// A session that has read or written past a lock is no part of its dump, and must not go back.
-		case lock.holder == s.client.program():
-			heeded = append(heeded, lock)
-		case lock.isGlobal():
-			others = append(others, lock)
-		}
-	}
-	if len(heeded) == 0 {
-		// A script may lock in one process and dump in others. The lock's position could take any other reader back,
-		// and a position of its own could tear that dump.
-		if overtaken, err := s.firstOvertaken(ctx, others); overtaken == nil {
+// openSnapshot fixes the position of a transaction WITH CONSISTENT SNAPSHOT.
+func (s boundaries) openSnapshot(ctx *sql.Context) error {
+	for _, step := range []func(*sql.Context) error{s.joinReadLocks, s.matchLocksElsewhere, s.checkSnapshot} {
+		if err := step(ctx); err != nil {
+			s.tx.leaveLocks()
 			return err
 		}
-		return refusedSnapshot{"another program holds that"}
 	}
+	return nil
+}
+
+// leaveLocks has the next read take a new position.
+func (t *transaction) leaveLocks() {
+	t.Leave()
+	t.joined, t.sharesLocks = time.Time{}, false
+}
+
+// joinReadLocks fixes the position of a new transaction, at one that agrees with all read locks of its program. An error
+// must be followed by leaveLocks.
+func (s boundaries) joinReadLocks(ctx *sql.Context) error {
+	// Taken before the view, these are no newer than it.
+	var heeded []*readLock
+	for _, lock := range s.engine.readLocksOf(s.current.rights.Author) {
+		defer lock.view.Release()
+		// A session that has read or written past a lock must not go back.
+		if lock.holder == s.client.program() && max(s.lastRead, s.lastWrite) <= lock.view.Position() && s.doubt == 0 {
+			heeded = append(heeded, lock)
+		}
+	}
+	s.tx.sharesLocks = len(heeded) > 0
 	overtaken, err := s.firstOvertaken(ctx, heeded)
 	if overtaken == nil {
 		return err
@@ -199,7 +197,10 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 }
 
 // noteShown follows each statement, so that no read lock takes the session back behind what it has seen.
-func (s *Session) noteShown() {
+func (s *Session) noteShown(failure error) {
+	if is[refusedRead](failure) {
+		return
+	}
 	s.tellLockWatches()
 	if at := s.tx.Position(); at > s.lastRead && !s.current.previews && readsData(s.current.meant.AST) {
 		if _, flushes := s.current.meant.AST.(*sqlparser.Flush); !flushes {
@@ -218,20 +219,18 @@ func (s boundaries) firstOvertaken(ctx *sql.Context, locks []*readLock) (*readLo
 		if lock.view.Position() == view.Head().Position {
 			continue
 		}
-		if lock.isGlobal() {
-			return lock, nil
-		}
-		if changed, err := s.haveChanged(ctx, lock.tables); err != nil {
+		if overtaken, err := s.isOvertaken(ctx, lock.tables); err != nil {
 			return nil, err
-		} else if changed {
+		} else if overtaken {
 			return lock, nil
 		}
 	}
 	return nil, nil
 }
 
-// haveChanged reports whether the transaction reads another version of a table than was locked.
-func (s boundaries) haveChanged(ctx *sql.Context, tables []lockedTable) (bool, error) {
+// isOvertaken reports whether a transaction at another position than a lock's reads another version of what that covers.
+// tables is as in readLock.
+func (s boundaries) isOvertaken(ctx *sql.Context, tables []lockedTable) (bool, error) {
 	for _, locked := range tables {
 		if version, err := s.versionOf(ctx, locked); err != nil && !vcs.IsNotFound(err) {
 			return false, err
@@ -239,7 +238,7 @@ func (s boundaries) haveChanged(ctx *sql.Context, tables []lockedTable) (bool, e
 			return true, nil
 		}
 	}
-	return false, nil
+	return tables == nil, nil
 }
 
 // mayReadAt holds the position of a lock that has been overtaken to what the session demands of any other.

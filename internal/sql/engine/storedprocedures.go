@@ -45,6 +45,9 @@ func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (sq
 	if node.AsOf() != nil {
 		return nil, hook.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
 	}
+	if err := admission(s).checkGlobalLocks(ctx); err != nil {
+		return nil, err
+	}
 	procedure, err := s.parseProcedure(ctx, node)
 	if err != nil {
 		return nil, err

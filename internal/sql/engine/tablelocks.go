@@ -84,7 +84,7 @@ func (s boundaries) lockEverything(ctx *sql.Context) error {
 		s.tx.Leave()
 		opening = s.engine.awaitAbsent(ctx, note)
 	}
-	if err := s.joinReadLocks(ctx); err != nil && !is[refusedSnapshot](err) {
+	if err := admission(s).joinOrCheckLocks(ctx); err != nil {
 		return err
 	}
 	if err := s.offerReadLock(ctx, nil, opening); err != nil {
@@ -186,11 +186,8 @@ func (s boundaries) dropLocks() {
 // unlockEverything runs UNLOCK TABLES.
 func (s boundaries) unlockEverything(ctx *sql.Context) error {
 	watch := s.lockWatch
-	if watch != nil {
-		watch.unlocked.Store(true)
-	}
-	s.readLock.withdraw()
 	s.setLockWatch(nil)
+	s.readLock.withdraw()
 	if s.locks != nil {
 		if err := s.unlockTables(ctx); err != nil {
 			return err

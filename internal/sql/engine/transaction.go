@@ -37,7 +37,7 @@ type transaction struct {
 	joined time.Time
 	// sharesLocks marks one that reads the locked tables as its program's read locks have them.
 	sharesLocks bool
-	// passedLock, unless nil, is a global read lock of its program whose position it does not share.
+	// passedLock, unless nil, is a global read lock of its account that had been overtaken when it began.
 	passedLock *lockWatch
 	// noted is the position of which the session's reader was told.
 	noted reflog.Position
@@ -265,7 +265,7 @@ func (t *transaction) findSavepoint(name string) int {
 // that does not have it, or for a user of whose removal the node might not know.
 func (s admission) checkPosition(ctx context.Context) error {
 	if s.tx.Started() {
-		if err := cmp.Or(s.checkUsers(), s.checkPassedLock()); err != nil {
+		if err := s.checkUsers(); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,8 @@ func TestKillReturnsOnlyOnceTheConnectionHoldsNothing(t *testing.T) {
 	id := holder.ask("SELECT CONNECTION_ID()")
 	holder.must("FLUSH TABLES WITH READ LOCK")
 	killer.must("UPDATE t SET v = 0")
-	holder.must("BEGIN", sumOfT)
+	holder.must("BEGIN")
+	holder.refused(sumOfT, 1297, underLock) // which leaves it a second view
 	killer.must("KILL " + id)
 	require.Zero(t, node.Open())
 }

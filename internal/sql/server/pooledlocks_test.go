@@ -49,16 +49,6 @@ func TestUnlockingFailsIfASnapshotElsewhereWentOnWithoutTheLeader(t *testing.T) 
 	}
 }
 
-func TestAWorkerThatCannotAskTheLeaderReadsThePositionOfALockWhoseHolderDisconnects(t *testing.T) {
-	node := newNode(t)
-	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: cutOffNode{node}})
-	holder, worker := here.withTable(), there.connect("db")
-	holder.must("FLUSH TABLES WITH READ LOCK")
-	here.connectOtherProgram().must("UPDATE t SET v = 0")
-	answers := worker.ask(snapshot) + holder.ask("COMMIT RELEASE") + worker.ask(sumOfT)
-	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
-}
-
 func TestALockWhoseNodeHasDiedRefusesNoLaterDump(t *testing.T) {
 	node := dyingNode{newNode(t), new(atomic.Bool)}
 	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node.Node})

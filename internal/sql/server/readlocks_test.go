@@ -54,9 +54,11 @@ func TestAReadLockTakesNoOtherProgramBack(t *testing.T) {
 		holder.must("UNLOCK TABLES", "LOCK TABLES t READ")
 		writer.must("UPDATE t SET v = v + 1")
 		other := connect()
-		other.must(snapshot)
+		other.refused(snapshot, 1297, "another program holds that")
 		other.expect(sumOfT, writer.ask(sumOfT))
 		holder.must("UNLOCK TABLES")
+		other.must(snapshot)
+		other.expect(sumOfT, writer.ask(sumOfT))
 	}
 }
 
@@ -123,17 +125,12 @@ func TestUnlockingFailsIfAWorkerHasReadPastTheLock(t *testing.T) {
 		holder, user, worker string
 		isTorn               bool
 	}{
-		{global, ownProgram, "BEGIN", true},
-		{global, ownProgram, sumOfT, true},
-		{global, ownProgram, "SELECT v FROM t WHERE id = 1; COMMIT RELEASE", true},
-		{global, ownProgram, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; " + snapshot, true},
-		{global + "; " + snapshot + "; " + sumOfT, ownProgram, "BEGIN", true},
 		{global, "other", snapshot, true},
 		{ofTable, ownProgram, "BEGIN", true},
 
 		{global, ownProgram, snapshot + "; " + sumOfT, false},
 		{global, ownProgram, "SELECT 1; USE db", false},
-		{global, ownProgram, "DELETE FROM t WHERE id = 2; " + sumOfT, false},
+		{global, "other", "DELETE FROM t WHERE id = 2; " + sumOfT, false},
 		{global + "; " + snapshot, "other", sumOfT, false},
 		{global + "; " + sumOfT, "other", sumOfT, false},
 		{ofTable + "; " + sumOfT, ownProgram, sumOfT, false},
@@ -152,22 +149,6 @@ func TestUnlockingFailsIfAWorkerHasReadPastTheLock(t *testing.T) {
 			assert.Empty(t, answer, dump)
 		}
 		holder.must("UPDATE t SET v = v + 1", "UNLOCK TABLES")
-	}
-}
-
-func TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects(t *testing.T) {
-	server := serve(t, Options{Node: newNode(t)})
-	writer := server.withTable()
-	for _, next := range []string{sumOfT, "SELECT v FROM t WHERE id = 1"} {
-		holder, early, late := server.connect("db"), server.connect("db"), server.connect("db")
-		holder.must("FLUSH TABLES WITH READ LOCK")
-		early.must("BEGIN")
-		writer.must("UPDATE t SET v = v + 1")
-		late.must("BEGIN")
-		holder.must("COMMIT RELEASE")
-		eventually(t, func() bool { return strings.HasPrefix(late.ask(next), "error 1213") })
-		early.must(next)
-		late.must(next)
 	}
 }
 
@@ -274,18 +255,16 @@ func TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock(t *testing.T) {
 func TestAReadLockTakesNoNamesakeOfItsProgramBack(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	holder, writer := server.withTable(), server.connectOtherProgram()
-	for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
-		for _, query := range []string{sumOfT, "SELECT v FROM t WHERE id = 1", "SELECT hash FROM dolt_branches"} {
-			holder.must(lock)
-			writer.must("UPDATE t SET v = v + 1")
-			server.connect("db").must(snapshot)
+	for _, query := range []string{sumOfT, "SELECT v FROM t WHERE id = 1", "SELECT hash FROM dolt_branches"} {
+		holder.must(tableLock) // the global one would refuse the query
+		writer.must("UPDATE t SET v = v + 1")
+		server.connect("db").must(snapshot)
 
-			namesake := server.connect("db")
-			namesake.must(query)
-			writer.must("KILL " + namesake.ask("SELECT CONNECTION_ID()"))
-			server.connect("db").refused(snapshot, 1297, "has read something newer")
-			holder.ask("UNLOCK TABLES")
-		}
+		namesake := server.connect("db")
+		namesake.must(query)
+		writer.must("KILL " + namesake.ask("SELECT CONNECTION_ID()"))
+		server.connect("db").refused(snapshot, 1297, "has read something newer")
+		holder.ask("UNLOCK TABLES")
 	}
 }
 
@@ -360,14 +339,4 @@ func TestUnlockingFailsIfAPlainReaderOnAnotherNodeHasReadPastTheLock(t *testing.
 			assert.Empty(t, answer, dump)
 		}
 	}
-}
-
-// The same bytes are those of mysqldump beside an application.
-func TestAWorkerInAnotherProcessReadsThePositionOfTheLock(t *testing.T) {
-	server := serve(t, Options{Node: newNode(t)})
-	holder, writer, worker := server.withTable(), server.connectOtherProgram(), server.connectOtherProgram()
-	holder.must("FLUSH TABLES WITH READ LOCK", sumOfT)
-	writer.must("UPDATE t SET v = 0")
-	answers := worker.ask("BEGIN") + worker.ask(sumOfT) + holder.ask("UNLOCK TABLES")
-	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
 }

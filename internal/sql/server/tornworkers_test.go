@@ -1,82 +1,76 @@
 package server
 
 import (
-	"context"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
-	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 const globalLock, tableLock = "FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"
 
-// expectTornDump has a worker begin and read after a write that followed the lock. It should see the lock's state, or someone
-// should get an error.
-func expectTornDump(t *testing.T, here testServer, worker func() testClient, lock, begin, end string) {
+// answersInDump has a worker begin and read after a write that followed the lock, under which the sum was 30 and is now 0.
+func answersInDump(here testServer, worker func() testClient, lock, begin, end string) string {
 	holder := here.withTable()
 	holder.must(lock, sumOfT)
 	here.connectOtherProgram().must("UPDATE t SET v = 0")
 	w := worker()
-	answers := w.ask(begin) + w.ask(sumOfT) + holder.ask(end) + w.ask("COMMIT")
-	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
+	return w.ask(begin) + w.ask(sumOfT) + holder.ask(end) + w.ask("COMMIT")
 }
 
+func TestAWorkerInAnotherProcessReadsThePositionOfTheLockOrIsRefused(t *testing.T) {
+	for _, dump := range []struct{ lock, begin string }{{globalLock, "BEGIN"}, {globalLock, snapshot}, {tableLock, snapshot}} {
+		server := serve(t, Options{Node: newNode(t)})
+		assert.Regexp(t, "^error 1297", answersInDump(server, server.connectOtherProgram, dump.lock, dump.begin, "UNLOCK TABLES"), dump)
+	}
+}
+
+// The same bytes are those of mysqldump beside an application.
 func TestAWorkerThatLooksLikeAnyReaderReadsThePositionOfTheLock(t *testing.T) {
+	for name, dump := range map[string]struct{ user, lock, begin string }{
+		"of another account":                     {"other", globalLock, snapshot},
+		"of another account, under a table lock": {"other", tableLock, snapshot},
+		"with no snapshot, under a table lock":   {"root", tableLock, "BEGIN"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := serve(t, Options{Node: newNode(t)})
+			answers := answersInDump(server, func() testClient {
+				worker, err := server.dial(func(c *mysql.Config) { c.User, c.DBName = dump.user, "db" })
+				require.NoError(t, err)
+				return worker
+			}, dump.lock, dump.begin, "UNLOCK TABLES")
+			knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
+		})
+	}
+}
+
+// These are the workers on another node that no roll call catches. They are answered as any reader is.
+func TestAReadLockDoesNotCoverOtherNodes(t *testing.T) {
 	const unlock, disconnect = "UNLOCK TABLES", "COMMIT RELEASE"
 	for name, dump := range map[string]struct {
-		lock, begin, end                      string
-		isOtherProcess, isElsewhere, isCutOff bool
+		lock, begin, end         string
+		isOtherProcess, isCutOff bool
 	}{
-		"of another process, elsewhere":          {globalLock, snapshot, unlock, true, true, false},
-		"of another process, under a table lock": {tableLock, snapshot, unlock, true, false, false},
-		"elsewhere, if the holder disconnects":   {globalLock, "BEGIN", disconnect, false, true, false},
-		"elsewhere, under a table lock":          {tableLock, "BEGIN", unlock, false, true, false},
-		"cut off, under a table lock":            {tableLock, snapshot, unlock, false, true, true},
+		"of another process":                 {globalLock, snapshot, unlock, true, false},
+		"if the holder disconnects":          {globalLock, "BEGIN", disconnect, false, false},
+		"under a table lock":                 {tableLock, "BEGIN", unlock, false, false},
+		"cut off, under a table lock":        {tableLock, snapshot, unlock, false, true},
+		"cut off, if the holder disconnects": {globalLock, snapshot, disconnect, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := newNode(t)
-			here := serve(t, Options{Node: node})
-			there := here
+			here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
 			if dump.isCutOff {
 				there = serve(t, Options{Node: cutOffNode{node}})
-			} else if dump.isElsewhere {
-				there = serve(t, Options{Node: node})
 			}
 			worker := func() testClient { return there.connect("db") }
 			if dump.isOtherProcess {
 				worker = there.connectOtherProgram
 			}
-			expectTornDump(t, here, worker, dump.lock, dump.begin, dump.end)
+			assert.Equal(t, "0", answersInDump(here, worker, dump.lock, dump.begin, dump.end))
 		})
 	}
-}
-
-// unheedingNode has a leader whose roll calls do not wait for the worker's node: that is a silent primary, or else a follower
-// which is past its own bound on staleness.
-type unheedingNode struct {
-	*repotest.Node
-	lacksVoter bool
-}
-
-func (n unheedingNode) CallRoll(context.Context, repo.RollOrder) (repo.Roll, error) {
-	return repo.Roll{Worst: repo.RollAnswer{ClearFor: repo.AlwaysClear}, LacksVoter: n.lacksVoter}, nil
-}
-
-func TestAWorkerOnAPrimaryThatFallsSilentReadsThePositionOfTheLock(t *testing.T) {
-	node := newNode(t)
-	here, there := serve(t, Options{Node: unheedingNode{node, true}}), serve(t, Options{Node: node})
-	expectTornDump(t, here, func() testClient { return there.connect("db") }, globalLock, "BEGIN", "UNLOCK TABLES")
-}
-
-func TestAWorkerWithALooseBoundOnACutOffNodeReadsThePositionOfTheLock(t *testing.T) {
-	node := newNode(t)
-	here, there := serve(t, Options{Node: unheedingNode{node, false}}), serve(t, Options{Node: cutOffNode{node}})
-	expectTornDump(t, here, func() testClient {
-		worker := there.connect("db")
-		worker.must("SET @@relaychain_max_staleness = '10m'")
-		return worker
-	}, globalLock, snapshot, "UNLOCK TABLES")
 }
