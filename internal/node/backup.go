@@ -88,7 +88,7 @@ func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error
 	cfg, failed := n.Config(), make(chan error, 2)
 	temp, err := os.MkdirTemp("", "relaychain-backup")
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; name a writable directory for temporary files in TMPDIR", err)
 	}
 	defer func() { _ = os.RemoveAll(temp) }()
 	// Only reads can be under way, so they are cut off at once.
