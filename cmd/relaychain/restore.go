@@ -17,7 +17,7 @@ type restoreCmd struct {
 func (*restoreCmd) Help() string {
 	return `Checks every file and every chunk against its hash. The result is what seed makes: a data directory for a new
 node, for promote, or for serve --backup. It needs no running node. The files of a damaged backup are left in
-DIR/damaged.
+DIR/damaged. An interrupted restore leaves no data directory, and the same command goes on with what had arrived.
 
 ` + bucketHelp + `
 

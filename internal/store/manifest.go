@@ -96,10 +96,11 @@ func Owns(name string) bool { return name == manifestName || files.IsNumbered(na
 // LostAndFound is in the root of a filesystem that is otherwise empty.
 const LostAndFound = "lost+found"
 
-// RequireEmpty fails if a directory that is to get a seed has any files.
-func RequireEmpty(dir string) error {
+// RequireEmpty fails if a directory that is to get a seed has any files, but for some names.
+func RequireEmpty(dir string, but ...string) error {
 	entries, _ := os.ReadDir(dir)
-	counts := func(entry os.DirEntry) bool { return entry.Name() != LostAndFound && entry.Name() != files.LockName }
+	but = append([]string{LostAndFound, files.LockName}, but...)
+	counts := func(entry os.DirEntry) bool { return !slices.Contains(but, entry.Name()) }
 	if slices.ContainsFunc(entries, counts) {
 		return fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
 	}

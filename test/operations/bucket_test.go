@@ -133,6 +133,7 @@ func TestBackupsInObjectStorage(t *testing.T) {
 	t.Run("a cluster restored to a past moment shows what its replicas did", s.restoresAPastMoment)
 	t.Run("a second backup sends what is new, and a node starts from it", s.sendsOnlyWhatIsNew)
 	t.Run("no unfinished or damaged backup is restored", s.restoresOnlyWhatIsWhole)
+	t.Run("an interrupted restore is no store, and the next goes on from it", s.resumesARestore)
 	t.Run("a seed that is overtaken takes no restore back", s.restoresTheHighest)
 	t.Run("the backup of a drill hides no later one of the living cluster", s.noticesADrill)
 	t.Run("a copy that is damaged or partial does not stand for its path", s.passesOverFlawedCopies)
@@ -235,6 +236,88 @@ func (s objectStore) restoresOnlyWhatIsWhole(t *testing.T) {
 	require.NoError(t, s.write(t, "odd/latest", `{"format": 1, "files": [{"name": "../MANIFEST", "size": 3}]}`))
 	refused("s3://vault/odd", "it lists a file")
 	refused("s3://vault/a/../shaky", "must have the form")
+}
+
+// servingUpTo is the store behind a proxy that refuses all once it has served so many bytes of files. served counts those.
+func (s objectStore) servingUpTo(t *testing.T, limit int64) (_ objectStore, served *atomic.Int64) {
+	served = new(atomic.Int64)
+	var oneAtATime sync.Mutex
+	proxy := httputil.NewSingleHostReverseProxy(s.EndpointURL())
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if !strings.Contains(r.Request.URL.Path, "/files/") {
+			return nil
+		}
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
+		content, err := io.ReadAll(io.LimitReader(r.Body, limit-served.Load()))
+		if served.Add(int64(len(content))); len(content) == 0 {
+			r.StatusCode = http.StatusForbidden
+			r.Header.Del("Content-Length")
+		}
+		err = errors.Join(err, r.Body.Close())
+		r.Body = io.NopCloser(bytes.NewReader(content))
+		return err
+	}
+	front := httptest.NewServer(proxy)
+	t.Cleanup(front.Close)
+	return s.with("AWS_ENDPOINT_URL=" + front.URL), served
+}
+
+func (s objectStore) resumesARestore(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 2)
+	older := s.seed(t, primary, "s3://vault/resumed")
+	db, tile := connect(t, primary.DSN("atlas")), make([]byte, 4<<20)
+	_, _ = rand.Read(tile)
+	execAll(t, db, "CREATE TABLE tiles (id INT PRIMARY KEY, data LONGBLOB)")
+	_, err := db.Exec("INSERT INTO tiles VALUES (1, ?)", tile)
+	require.NoError(t, err)
+	backup := s.seed(t, primary, "s3://vault/resumed")
+
+	// interrupted returns a directory with three quarters of the backup, and the largest file there.
+	interrupted := func() (dir, largest string, arrived int64) {
+		dir = t.TempDir()
+		failing, _ := s.servingUpTo(t, backup.Bytes*3/4)
+		assert.Contains(t, failing.exits(t, 1, "restore", backup.Dir, dir), "goes on from there")
+		assert.False(t, store.Exists(dir))
+		left, err := filepath.Glob(filepath.Join(dir, "*", "*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, left)
+		assert.NoFileExists(t, filepath.Join(filepath.Dir(left[0]), "MANIFEST"))
+		exits(t, 1, "verify", "--config", primary.Config, "--data", dir)
+		var most int64
+		for _, path := range left {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			if arrived += info.Size(); info.Size() >= most {
+				largest, most = path, info.Size()
+			}
+		}
+		return dir, largest, arrived
+	}
+	requireWhole := func(dir string) {
+		t.Helper()
+		assert.NoDirExists(t, filepath.Join(dir, "restore.unfinished"))
+		exits(t, 0, "verify", "--config", primary.Config, "--data", dir)
+	}
+
+	dir, _, arrived := interrupted()
+	counting, served := s.servingUpTo(t, 2*backup.Bytes)
+	counting.exits(t, 0, "restore", backup.Dir, dir)
+	assert.Equal(t, backup.Bytes-arrived, served.Load())
+	requireWhole(dir)
+
+	for _, size := range []int64{100, 2 * backup.Bytes} { // what was kept has rotted, or is another backup's
+		dir, largest, _ := interrupted()
+		require.NoError(t, os.WriteFile(largest, make([]byte, size), 0o600))
+		s.exits(t, 0, "restore", backup.Dir, dir)
+		requireWhole(dir)
+	}
+
+	dir, _, _ = interrupted()
+	assert.Contains(t, s.exits(t, 0, "restore", older.Dir, dir), fmt.Sprintf("position %d.", older.Position))
+	requireWhole(dir)
 }
 
 func (s objectStore) requireRestores(t *testing.T, url string, position reflog.Position) {

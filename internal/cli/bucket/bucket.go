@@ -163,7 +163,9 @@ func (p place) getList(ctx context.Context, name string) (l list, err error) {
 
 var errNoList = errors.New("it is damaged, or is no list of a backup")
 
-func isAbsent(err error) bool {
+func isAbsent(err error) bool { return hasCode(err, minio.NoSuchKey) }
+
+func hasCode(err error, code string) bool {
 	response, ok := errors.AsType[minio.ErrorResponse](err)
-	return ok && response.Code == minio.NoSuchKey
+	return ok && response.Code == code
 }

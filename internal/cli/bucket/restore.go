@@ -3,18 +3,12 @@ package bucket
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/disk"
@@ -24,14 +18,16 @@ import (
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
-// downloadsAtOnce is enough to fill a link where one connection to a bucket does not.
-const downloadsAtOnce = 4
-
-// damagedDir gets the files of a backup that fails its check. There no node or promotion takes them for sound ones.
-const damagedDir = "damaged"
+// In these folders no node or promotion takes the files of a backup for sound ones.
+const (
+	// unfinishedDir has them until they have passed their check.
+	unfinishedDir = "restore.unfinished"
+	// damagedDir gets them if they fail it.
+	damagedDir = "damaged"
+)
 
 // Restore downloads a backup into a directory that is absent or empty, and verifies it. If that fails it leaves no store
-// there. The URL names one backup, or else the place whose highest is meant.
+// there, and the next one goes on with what has arrived. The URL names one backup, or else the place whose highest is meant.
 func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progress)) (httpapi.Seeded, error) {
 	base, names := url, []string(nil)
 	if parts := oneBackup.FindStringSubmatch(url); parts != nil {
@@ -45,7 +41,7 @@ func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progres
 // restore takes the highest backup unless names has one.
 func (p place) restore(ctx context.Context, names []string, dir string, progress func(httpapi.Progress)) (httpapi.Seeded, error) {
 	url, isNamed := p.url(path.Join(names...)), names != nil
-	err := store.RequireEmpty(dir)
+	err := store.RequireEmpty(dir, unfinishedDir)
 	if err == nil && !isNamed {
 		names, err = p.fromHighest(ctx)
 	}
@@ -69,48 +65,81 @@ func (p place) restore(ctx context.Context, names []string, dir string, progress
 	}
 	restored, err := p.fetch(ctx, l, dir, progress)
 	if err != nil {
-		_ = l.forEachFile(func(name string) error { return os.RemoveAll(filepath.Join(dir, name)) })
 		return httpapi.Seeded{}, fmt.Errorf("nothing was restored: %w", err)
-	}
-	if restored.Partial && !l.Partial { // lists did not always say so
-		restored.Damage = cmp.Or(restored.Damage, "its node had only a part of the data")
-	}
-	if restored.Damage != "" {
-		kept := filepath.Join(dir, damagedDir)
-		return httpapi.Seeded{}, errors.Join(
-			fmt.Errorf("nothing was restored: %s is damaged: %s. Its files are in %s%s",
-				p.url(names[0]), restored.Damage, kept, p.adviseNext(names)),
-			os.Mkdir(kept, 0o750),
-			l.forEachFile(func(name string) error { return os.Rename(filepath.Join(dir, name), filepath.Join(kept, name)) }))
+	} else if restored.Damage != "" {
+		return httpapi.Seeded{}, fmt.Errorf("nothing was restored: %s is damaged: %s. Its files are in %s%s",
+			p.url(names[0]), restored.Damage, filepath.Join(dir, damagedDir), p.adviseNext(names))
 	}
 	return restored, nil
 }
 
-// forEachFile begins with the manifest.
-func (l list) forEachFile(do func(name string) error) (err error) {
-	for _, f := range slices.Backward(l.Files) {
-		err = errors.Join(err, do(f.Name))
-	}
-	return err
-}
-
-// fetch goes on past damage, since the rest of the backup may be all that is left of the data.
-func (p place) fetch(ctx context.Context, l list, dir string, progress func(httpapi.Progress)) (httpapi.Seeded, error) {
+// fetch leaves the files in dir if they are sound, and otherwise in one of its two folders.
+func (p place) fetch(ctx context.Context, l list, dir string, progress func(httpapi.Progress)) (_ httpapi.Seeded, err error) {
 	l.Dir = dir
 	locked, err := files.Lock(disk.System, dir)
 	if err != nil {
 		return l.Seeded, err
 	}
-	verified, err := p.download(ctx, l.Files, dir, progress)
-	if err = errors.Join(err, locked.Close()); err == nil && len(verified.Problems) == 0 {
-		verified, err = verify(ctx, l, dir, progress)
+	defer func() { err = errors.Join(err, locked.Close()) }()
+	if err := store.RequireEmpty(dir, unfinishedDir); err != nil { // another may have filled it before the lock
+		return l.Seeded, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return l.Seeded, err
+	}
+	defer root.Close()
+	verified, err := p.fetchUnfinished(ctx, l, root, progress)
+	if err != nil {
+		return l.Seeded, fmt.Errorf("%w. What has arrived is in %s, and the same command goes on from there",
+			err, filepath.Join(dir, unfinishedDir))
+	}
+	isListedPartial := l.Partial
+	if l.Judge(verified); l.Partial && !isListedPartial { // lists did not always say so
+		l.Damage = cmp.Or(l.Damage, "its node had only a part of the data")
+	}
+	if l.Damage != "" {
+		return l.Seeded, root.Rename(unfinishedDir, damagedDir)
+	}
+	return l.Seeded, finish(root, l.Files[len(l.Files)-1].Name)
+}
+
+func (p place) fetchUnfinished(ctx context.Context, l list, root *os.Root, progress func(httpapi.Progress)) (store.Verified, error) {
+	if err := root.MkdirAll(unfinishedDir, 0o750); err != nil {
+		return store.Verified{}, err
+	}
+	unfinished, err := root.OpenRoot(unfinishedDir)
+	if err != nil {
+		return store.Verified{}, err
+	}
+	defer unfinished.Close()
+	verified, err := download{from: p, into: unfinished}.all(ctx, l.Files, progress)
+	if err == nil && len(verified.Problems) == 0 {
+		verified, err = verify(ctx, l, unfinished.Name(), progress)
 	}
 	if errors.Is(err, store.ErrCorrupt) {
 		verified.Add(err)
 		err = nil
 	}
-	l.Judge(verified)
-	return l.Seeded, err
+	return verified, err
+}
+
+// finish moves the files out of their folder. The manifest goes once the others are durable, and makes dir a store.
+func finish(dir *os.Root, manifest string) error {
+	moveOut := func(name string) error { return dir.Rename(filepath.Join(unfinishedDir, name), name) }
+	entries, err := fs.ReadDir(dir.FS(), unfinishedDir)
+	for _, entry := range entries {
+		if err == nil && files.IsNumbered(entry.Name()) {
+			err = moveOut(entry.Name())
+		}
+	}
+	if err = cmp.Or(err, atomicfile.SyncDir(dir.Name())); err != nil {
+		return err
+	}
+	if err := moveOut(manifest); err != nil {
+		return err
+	}
+	return errors.Join(atomicfile.SyncDir(dir.Name()), dir.RemoveAll(unfinishedDir))
 }
 
 // check keeps a list from naming a file outside the directory.
@@ -127,56 +156,6 @@ func (l list) check() error {
 		return errors.New("it does not end with a manifest")
 	}
 	return nil
-}
-
-// download fetches the last file, which is the manifest, once the others are durable. Without it no store opens.
-func (p place) download(
-	ctx context.Context, all []httpapi.File, dir string, progress func(httpapi.Progress),
-) (found store.Verified, _ error) {
-	var mu sync.Mutex
-	var done uint64
-	for _, some := range [][]httpapi.File{all[:len(all)-1], all[len(all)-1:]} {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(downloadsAtOnce)
-		for _, f := range some {
-			group.Go(func() error {
-				damage, err := p.downloadFile(ctx, f, filepath.Join(dir, f.Name))
-				mu.Lock()
-				defer mu.Unlock()
-				found.Add(damage)
-				done++
-				progress(httpapi.Progress{Done: done, Total: uint64(len(all))})
-				return err
-			})
-		}
-		if err := errors.Join(group.Wait(), atomicfile.SyncDir(dir)); err != nil {
-			return found, err
-		}
-	}
-	return found, nil
-}
-
-// downloadFile saves whatever the bucket has for a file.
-func (p place) downloadFile(ctx context.Context, f httpapi.File, path string) (damage, err error) {
-	hash := sha256.New()
-	err = p.get(ctx, objectOf(f), func(r io.Reader) error {
-		return save(path, io.TeeReader(io.LimitReader(r, f.Size), hash))
-	})
-	if isAbsent(err) {
-		return err, nil
-	} else if err == nil && hex.EncodeToString(hash.Sum(nil)) != f.SHA256 {
-		return fmt.Errorf("%s does not have its hash in %s", f.Name, p.url(objectOf(f))), nil
-	}
-	return nil, err
-}
-
-func save(path string, content io.Reader) error {
-	file, err := disk.System.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // verify finds what hashes of files cannot: damage that the node had before they were taken.
