@@ -43,7 +43,7 @@ func (s *Session) isolate(ctx *sql.Context) error {
 		keep[i] = point.state
 	}
 	err := tx.Advance(ctx, keep)
-	tx.behind = tx.behind && err != nil
+	tx.behind, s.current.interrupted = tx.behind && err != nil, err != nil
 	return err
 }
 

@@ -31,6 +31,9 @@ const (
 	// refusesCommit: the client meant to end the transaction, so it may begin another, as a pool would have it do. Only
 	// a second try of the commit is refused.
 	refusesCommit
+	// refusesWrites: the client has had 1213 for a clash before it meant to end the transaction. What it does to clean
+	// up, such as freeing a lock row, belongs to that transaction, so autocommit is off until it ends it or begins anew.
+	refusesWrites
 )
 
 // rolledBackError is an error of any number that has also ended the transaction.
@@ -58,6 +61,9 @@ func (s *Session) noteLoss(err error) error {
 		s.lost = &lostTransaction{err, refusesCommit}
 		return err
 	case reportsRollback(err):
+		if s.current.interrupted && !commits && s.settings.autocommit {
+			s.lost = &lostTransaction{err, refusesWrites}
+		}
 		return err
 	case commits:
 		s.lost = &lostTransaction{err, refusesCommit}
@@ -81,7 +87,10 @@ func (s *Session) checkLost() error {
 		lost.stage = refusesCommit
 		return lost.refusal()
 	case *sqlparser.Begin: // which would commit
-		if lost.stage != refusesCommit {
+		if lost.stage == refusesWrites {
+			s.lost = nil
+			return nil
+		} else if lost.stage != refusesCommit {
 			lost.stage = refusesCommit
 			return lost.refusal()
 		}
@@ -96,6 +105,11 @@ func (s *Session) checkLost() error {
 	}
 	switch lost.stage {
 	case refusesCommit:
+		return nil
+	case refusesWrites:
+		if !s.settings.autocommit {
+			s.lost = nil
+		}
 		return nil
 	case unreported:
 		s.lost = nil
@@ -117,11 +131,19 @@ func (l *lostTransaction) refusal() error {
 		return l.cause
 	}
 	advice := "try restarting transaction"
-	if l.stage == awaitsRollback {
+	if l.stage == awaitsRollback || l.stage == refusesWrites {
 		advice = "send ROLLBACK, and " + advice
 	}
 	return mysql.NewSQLError(mysql.ERLockDeadlock, mysql.SSLockDeadlock,
 		"the transaction was rolled back earlier: %s; %s", l.cause.Error(), advice)
+}
+
+// checkWrite is for a statement that checkLost has let through. l may be nil.
+func (l *lostTransaction) checkWrite() error {
+	if l != nil && l.stage == refusesWrites {
+		return l.refusal()
+	}
+	return nil
 }
 
 // looksOpen reports whether the client must still end the transaction. Drivers send no ROLLBACK otherwise.

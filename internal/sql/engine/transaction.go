@@ -98,6 +98,9 @@ func (r rules) MayWrite() error {
 	if failure := r.s.current.failure; failure != nil { // the client will be told that nothing happened
 		return failure
 	}
+	if err := r.s.lost.checkWrite(); err != nil {
+		return err
+	}
 	if r.s.traits.readOnly {
 		return sql.ErrReadOnlyTransaction.New()
 	}
@@ -187,6 +190,7 @@ func (s *Session) commitEarlierWork(ctx *sql.Context) error {
 		s.current.wrote = "the open transaction was committed"
 	}
 	s.current.concluded = s.current.concluded || err == nil && s.tx.open()
+	s.current.interrupted = err != nil
 	s.restart()
 	return err
 }
