@@ -7,7 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -81,9 +80,9 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	}
 	next.names = c.names
 	next.Root.Succeed(c.Root)
+	t.repo.rivals.guard(c)
 	if !c.Root.Dirty() {
-		store := table.Store{Cache: t.repo.tables, Chunks: chunk.Either(t.view, c.view)}
-		return next, c.Root.Footprint().Check(ctx, store, c.Commit.Root, next.Commit.Root)
+		return next, t.repo.rivals.checkFootprint(ctx, t.view, c, next.Commit.Root)
 	}
 	root, err := c.Root.Flush(ctx)
 	if err != nil {
@@ -91,6 +90,9 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	}
 	d := t.draft(c, root)
 	d.meetLocks(t.view)
+	if err := t.repo.rivals.check(ctx, t.view, &d); err != nil {
+		return nil, err
+	}
 	if err := t.repo.replay(ctx, &d, next.Commit); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // CommitOptions describes the commit that a transaction becomes.
@@ -45,6 +46,11 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	if err := t.CheckOneBranch(); err != nil {
 		return Outcome{}, err
 	}
+	for _, c := range t.checkouts {
+		if !options.Repeatable {
+			t.repo.rivals.guard(c)
+		}
+	}
 	c := cmp.Or(t.Edited(), options.Branch)
 	if c == nil {
 		return Outcome{}, t.checkLocks(ctx)
@@ -52,6 +58,10 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	t.clashed = c.Source
 	root := c.Commit.Root
 	unbuilt, err := c.Root.RowEdits(ctx)
+	var touched table.Touched
+	if unbuilt != nil {
+		touched, err = unbuilt.Touched(ctx)
+	}
 	// The holder of LOCK TABLES asks afterwards for the addresses of its own tables.
 	if err == nil && c.Root.Dirty() && (unbuilt == nil || options.Amend || c.Root.HoldsLocks()) {
 		unbuilt = nil
@@ -77,7 +87,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	if unbuilt != nil {
 		d.unbuilt, d.editBytes = unbuilt, t.stage.size()+int64(c.Root.PendingBytes())
 	}
-	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
+	d.Meta, d.amend, d.Repeatable, d.Touched = options.Meta, options.Amend, options.Repeatable, touched
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
 	if err := t.buildAhead(ctx, &d); err != nil {
 		return Outcome{}, err
@@ -93,6 +103,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 // landForOwner is land, with what the session must know of it. After a clash the turns stay held, for another try.
 func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
 	var landed landing
+	t.repo.rivals.moves.follow(t.view)
 	err := t.onPremise(ctx, &d.Fencing, func() (err error) {
 		landed, err = t.land(ctx, c, *d)
 		return err

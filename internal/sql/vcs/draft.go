@@ -33,6 +33,10 @@ type draft struct {
 	// Exposure may be nil. The entries up to ExposedAfter hold no lock that it meets.
 	Exposure     *table.Exposure `cbor:",omitempty"`
 	ExposedAfter reflog.Position
+	// Rivals is nil if it is enough to compare Base with the head.
+	Rivals *rivalCheck `cbor:",omitempty"`
+	// Touched is nil until the keys of the edits are known.
+	Touched table.Touched `cbor:",omitempty"`
 	// Adoption is nil unless the commit is to adopt the unnamed commits before it.
 	Adoption *adoption `cbor:",omitempty"`
 	// Merge is nil unless the commit is one.
@@ -73,7 +77,7 @@ func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 		Locks: c.Root.Locks(), Exposure: c.Root.Exposure(), ExposedAfter: c.view.Head().Position,
 		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State,
 		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
-		stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
+		Rivals: c.rivals, stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
 	}
 }
 
@@ -112,7 +116,8 @@ func (r *Repo) headIn(ctx context.Context, view repo.View, d *draft) (head branc
 	return head, err
 }
 
-// replay moves a draft's edits to a later head, unless something that they depend on has changed.
+// replay moves a draft's edits to a later head, unless something that they depend on has changed. One that has Rivals
+// lands only after their check, which covers its footprint.
 func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	if err := r.moveEdits(ctx, d, head); err != nil {
 		return err
@@ -127,8 +132,10 @@ func (r *Repo) moveEdits(ctx *sql.Context, d *draft, head *commit.Commit) error 
 	}
 	store := r.storeOf(d)
 	defer store.Files.Close()
-	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
-		return d.changedSince(err)
+	if d.Rivals == nil {
+		if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
+			return d.changedSince(err)
+		}
 	}
 	if d.unbuilt != nil {
 		if root, err := d.unbuilt.Onto(ctx, store, head.Root); err != nil {

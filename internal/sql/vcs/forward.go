@@ -103,8 +103,8 @@ func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, whole bool) {
 			return landing{}, false
 		}
 		if event.Request == d.Request {
-			move := event.Changes[0]
-			return landing{Before: move.Old, Head: move.New, Position: event.Position}, true
+			own := event.Changes[0]
+			return landing{Before: own.Old, Head: own.New, Position: event.Position}, true
 		}
 	}
 	return landing{}, true
@@ -200,6 +200,10 @@ var replaySessions = sync.Pool{New: func() any { return sql.NewBaseSession() }}
 func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) response {
 	if d.Fencing.Premise.NeedsQuiet() && !r.isQuietSince(ctx, d) {
 		return response{FalsePremise: true}
+	}
+	if view, err := r.sequencer.Applied(ctx, 0); err == nil {
+		r.rivals.moves.follow(view)
+		view.Release()
 	}
 	session := replaySessions.Get().(*sql.BaseSession)
 	defer replaySessions.Put(session)

@@ -52,6 +52,11 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 		if err := t.catchUp(ctx, &d, ownBytes); err != nil {
 			return landing{}, err
 		}
+		if d.Rivals != nil { // so that the turn has only the latest moves of the other branches to check
+			if _, err := t.checkOthers(ctx, c); err != nil {
+				return landing{}, err
+			}
+		}
 	}
 	return t.landAlone(ctx, c, &d)
 }
@@ -63,9 +68,15 @@ func (t *Tx) buildAhead(ctx *sql.Context, d *draft) error {
 	} else if t.place != nil {
 		return d.build(ctx)
 	}
-	head, err := t.appliedHead(ctx, d, d.Position)
+	_, head, err := t.appliedHead(ctx, d, d.Position)
 	if err != nil {
 		return err
+	}
+	// Base moves on before the rivals are checked, and a leader of an earlier release compares only that with its head.
+	if d.Rivals != nil {
+		if err := d.Footprint.Check(ctx, t.repo.rivals.storeOf(d), d.Base, head.Root); err != nil {
+			return d.changedSince(err)
+		}
 	}
 	return t.repo.replay(ctx, d, head.Commit)
 }
@@ -99,7 +110,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		if err != nil {
 			return landing{}, err
 		}
-		move := p.Updates[0]
+		own := p.Updates[0]
 		expectations, err := t.checkOthers(ctx, c)
 		if err != nil {
 			return landing{}, err
@@ -110,33 +121,36 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		}
 		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
 		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
-			return landing{Before: move.Expect.Target, Head: move.Target, Position: position}, err
+			return landing{Before: own.Expect.Target, Head: own.Target, Position: position}, err
 		}
 	}
 }
 
 // appliedHead readies a draft for a replay on the head that this voter knows, once it has applied a position.
-func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (branchHead, error) {
+func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (repo.View, branchHead, error) {
 	if err := ctx.Err(); err != nil {
-		return branchHead{}, err
+		return nil, branchHead{}, err
 	}
 	view, err := t.repo.sequencer.Applied(ctx, atLeast)
 	if err != nil {
-		return branchHead{}, err
+		return nil, branchHead{}, err
 	}
 	t.earlier, d.chunks, d.Position = append(t.earlier, view), chunk.Either(d.chunks, view), view.Head().Position
 	head, err := t.repo.headIn(ctx, view, d)
 	if err != nil {
-		return branchHead{}, err
+		return nil, branchHead{}, err
 	}
 	d.meetLocks(view)
-	return head, d.Merge.checkSource(view)
+	return view, head, d.Merge.checkSource(view)
 }
 
 // propose replays a draft on its appliedHead, and writes its commit.
 func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
-	head, err := t.appliedHead(ctx, d, atLeast)
+	view, head, err := t.appliedHead(ctx, d, atLeast)
 	if err != nil {
+		return nil, err
+	}
+	if err := t.repo.rivals.check(ctx, view, d); err != nil {
 		return nil, err
 	}
 	var made *commit.Commit
@@ -148,6 +162,7 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	if err != nil {
 		return nil, err
 	}
+	t.repo.rivals.note(d, move{head.Addr, made.Addr})
 	p := d.proposal(head.state, made.Addr)
 	p.Updates[0].Force = d.amend
 	return p, nil

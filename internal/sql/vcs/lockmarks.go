@@ -3,7 +3,6 @@ package vcs
 import (
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -26,17 +25,17 @@ func (d *draft) meetLocks(view repo.View) {
 	d.ExposedAfter = view.Head().Position
 }
 
-func (d *draft) protectExposed() { d.Footprint, d.Exposure = d.Footprint.With(d.Exposure.Reads), nil }
+func (d *draft) protectExposed() {
+	d.Footprint, d.Exposure = d.Footprint.With(d.Exposure.Reads), nil
+	d.Rivals.restart()
+}
 
 // meetLocks is the draft's, and also looks at the commits that the view lacks because they are under way.
 // It is for whoever has the turn.
 func (q *queue) meetLocks(view repo.View, d *draft) {
-	q.lockers = slices.DeleteFunc(q.lockers, func(c *queuedCommit) bool {
-		return parallel.IsClosed(c.ended) && c.position <= view.Head().Position
-	})
 	d.meetLocks(view)
 	meets := func(c *queuedCommit) bool { return d.Exposure.Meets(c.locks) }
-	if d.Exposure != nil && slices.ContainsFunc(q.lockers, meets) {
+	if d.Exposure != nil && slices.ContainsFunc(q.recent, meets) {
 		d.protectExposed()
 	}
 }

@@ -3,13 +3,11 @@ package vcs
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -143,9 +141,8 @@ func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (heads []refl
 		if err != nil {
 			return nil, err
 		}
-		store := table.Store{Cache: t.repo.tables, Chunks: chunk.Either(view, t.view)}
-		if err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root); err != nil {
-			return nil, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
+		if err := t.repo.rivals.checkFootprint(ctx, view, c, head.Root); err != nil {
+			return nil, err
 		}
 		heads = append(heads, reflog.LiveRef{Ref: c.Source.Ref, State: state})
 	}

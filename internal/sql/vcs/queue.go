@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,10 +45,10 @@ type queue struct {
 	ref     reflog.Ref
 	members atomic.Int32 // changed only under queues.mu
 	turn    chan struct{}
-	// last and lockers belong to whoever has the turn. lockers are the recent commits that held locks.
-	last    *queuedCommit
-	lockers []*queuedCommit
-	loans   loans
+	// last and recent belong to whoever has the turn. recent are the commits that this voter may not have applied yet.
+	last   *queuedCommit
+	recent []*queuedCommit
+	loans  loans
 }
 
 // queuedCommit is on its way to the log.
@@ -113,12 +114,35 @@ func (q *queue) underWay() *queuedCommit {
 	return q.last
 }
 
+// forgetApplied leaves those of the recent commits that a view may lack.
+func (q *queue) forgetApplied(view repo.View) {
+	position := view.Head().Position
+	q.recent = slices.DeleteFunc(q.recent, func(c *queuedCommit) bool {
+		return parallel.IsClosed(c.ended) && c.position <= position
+	})
+}
+
+// chainOf lists the recent commits that lead to the last one, which may be nil.
+func (q *queue) chainOf(last *queuedCommit) []*queuedCommit {
+	first := len(q.recent)
+	for last != nil && first > 0 && q.recent[first-1].broken == last.broken {
+		first--
+	}
+	return q.recent[first:]
+}
+
 // enqueue tries once to land a draft through this voter's queue. It may fail with errOvertaken or errMustHold.
 func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
+	if err := r.rivals.checkBeforeTurn(ctx, &d); err != nil {
+		return landing{}, err
+	}
 	q := r.queues.join(d.Ref)
 	defer r.queues.leave(q)
 	if q.members.Load() > 1 && d.unbuilt == nil {
-		// If this fails, the replay does too, and says why.
+		// If these fail, the work in the turn does too, and says why.
+		if d.Rivals != nil {
+			_ = r.rivals.listOwnKeys(ctx, &d)
+		}
 		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
 	}
 	if err := q.take(ctx); err != nil {
@@ -201,7 +225,11 @@ func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error
 	if err := d.Merge.checkSource(view); err != nil {
 		return nil, err
 	}
+	q.forgetApplied(view)
 	q.meetLocks(view, &d)
+	if err := r.rivals.checkInTurn(ctx, view, &d, q.chainOf(earlier)); err != nil {
+		return nil, err
+	}
 	if err := r.replayBriefly(ctx, &d, head.Commit); err != nil {
 		return nil, err
 	}
@@ -210,21 +238,24 @@ func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error
 	}
 	made.before, made.state = head.Addr, reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
 	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
-	q.last = made
-	if made.locks = d.Locks; made.locks != 0 {
-		q.lockers = append(q.lockers, made)
-	}
+	made.locks, q.last, q.recent = d.Locks, made, append(q.recent, made)
+	r.rivals.note(&d, move{made.before, made.Addr})
 	return made, nil
 }
 
 // replayBriefly gives up on a footprint that takes long to check, as it does after a big commit to one of its tables.
 func (r *Repo) replayBriefly(ctx *sql.Context, d *draft, head *commit.Commit) error {
-	if len(d.Footprint) == 0 {
+	if len(d.Footprint) == 0 || d.Rivals != nil {
 		return r.replay(ctx, d, head)
 	}
+	return briefly(ctx, func(ctx *sql.Context) error { return r.replay(ctx, d, head) })
+}
+
+// briefly runs a check for which others wait, and gives up with errMustHold after maxCheckTime.
+func briefly(ctx *sql.Context, check func(*sql.Context) error) error {
 	brief, cancel := context.WithTimeout(ctx.Context, maxCheckTime)
 	defer cancel()
-	err := r.replay(ctx.WithContext(brief), d, head)
+	err := check(ctx.WithContext(brief))
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return errMustHold
 	}

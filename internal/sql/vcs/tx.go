@@ -53,6 +53,7 @@ type Repo struct {
 	homes     *addrcache.Cache[home]
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
+	rivals    rivals
 	supplies  supplies
 	doubts    doubts
 	timeline  *repo.Timeline
@@ -71,6 +72,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
 		sequencer: node.Sequencer(), tempDir: tempDir, timeline: repo.NewTimeline(),
 	}
+	r.rivals.repo = r
 	r.mirroring, _ = node.(repo.Mirroring)
 	if r.sequencer != nil {
 		r.sequencer.Serve(r.answer)
@@ -152,6 +154,8 @@ type Checkout struct {
 	opened table.Savepoint
 	// readAsOf marks a branch whose head was read, under protection, as a bare commit.
 	readAsOf bool
+	// rivals is nil until the footprint is to be checked against each move of the branch.
+	rivals *rivalCheck
 }
 
 // Begin starts a transaction, which must be closed.

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -14,6 +15,22 @@ import (
 func (m Map) EditsSince(base Map) (count int, allPending bool) {
 	return m.count(), m.addr == base.addr && (!m.addr.IsZero() || bytes.Equal(m.StoredRoot(), base.StoredRoot()))
 }
+
+// EditedKeys yields the keys of the pending edits, while yield reports true. A key is valid only during that call.
+func (m Map) EditedKeys(ctx context.Context, yield func(tuple.Tuple) bool) error {
+	err := m.each(ctx, nil, nil, func(_ []byte, edit tree.Edit) error {
+		if !yield(edit.Key) {
+			return errEnough
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
+var errEnough = errors.New("no more keys are wanted")
 
 // Onto returns a settled map with the pending edits of this one.
 func (m Map) Onto(head Map) Map {

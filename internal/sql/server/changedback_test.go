@@ -1,0 +1,248 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+func (c testClient) mustAll(statements string) {
+	if statements != "" {
+		c.must(strings.Split(statements, "; ")...)
+	}
+}
+
+func manyRows(first, count int, format string) string {
+	rows := make([]string, count)
+	for i := range rows {
+		rows[i] = fmt.Sprintf(format, first+i)
+	}
+	return strings.Join(rows, ",")
+}
+
+// setAndUnset changes a row of r, and changes it back.
+func setAndUnset(id int) string {
+	return fmt.Sprintf("UPDATE r SET v = 7 WHERE id = %d; UPDATE r SET v = 0 WHERE id = %[1]d", id)
+}
+
+func addAndRemove(id int, name string) string {
+	return fmt.Sprintf("INSERT INTO r VALUES (%d, %s, 'q', 0); DELETE FROM r WHERE id = %[1]d", id, name)
+}
+
+func TestAChangeThatWasUndoneStillClashes(t *testing.T) {
+	const write = "UPDATE r SET v = 1 WHERE id = 10"
+	viaSide := func(id int) string {
+		const merge = "CALL dolt_merge('side')"
+		return strings.ReplaceAll(strings.Replace(setAndUnset(id), "; ", "; "+merge+"; ", 1), " r ", " `db/side`.r ") + "; " + merge
+	}
+	undoneBy := func(id int, undo string) string { return fmt.Sprintf("UPDATE r SET v = 7 WHERE id = %d; %s", id, undo) }
+	const reset, revert = "CALL dolt_reset('--hard', 'HEAD~1')", "CALL dolt_revert('HEAD')"
+	load := func(first int) string { return "INSERT INTO r VALUES " + manyRows(first, 4200, "(%d, NULL, 'q', 0)") }
+	cases := map[string]struct{ own, clashes, passes string }{
+		"an update": {write, setAndUnset(10), setAndUnset(50)},
+		"a delete":  {"DELETE FROM r WHERE id = 10", setAndUnset(10), setAndUnset(50)},
+		"an insert": {"INSERT INTO r VALUES (5, NULL, 'q', 0)", addAndRemove(5, "NULL"), addAndRemove(6, "NULL")},
+		"a row that came back": {
+			write, "DELETE FROM r WHERE id = 10; INSERT INTO r VALUES (10, 'a', 'a', 0)",
+			"DELETE FROM r WHERE id = 30; INSERT INTO r VALUES (30, 'c', 'c', 0)",
+		},
+		"a unique key":       {"INSERT INTO r VALUES (5, 'lock', 'q', 0)", addAndRemove(6, "'LOCK'"), addAndRemove(6, "'key'")},
+		"a reset":            {write, undoneBy(10, reset), undoneBy(50, reset)},
+		"a revert":           {write, undoneBy(10, revert), undoneBy(50, revert)},
+		"a fast-forward":     {write, viaSide(10), viaSide(50)},
+		"a merge":            {write, "DELETE FROM bag; " + viaSide(10), "DELETE FROM bag; " + viaSide(50)},
+		"a schema":           {write, "ALTER TABLE r ADD w INT; " + reset, "ALTER TABLE t ADD w INT; " + reset},
+		"edits in a tree":    {write + "; SELECT SUM(v) FROM r", setAndUnset(10), setAndUnset(50)},
+		"a write of no news": {"UPDATE r SET v = 0 WHERE id = 10", setAndUnset(10), setAndUnset(50)},
+		"a lock":             {"SELECT v FROM r WHERE id = 10 FOR UPDATE", setAndUnset(10), setAndUnset(50)},
+		"a lock on a gap":    {"SELECT v FROM r WHERE id < 9 FOR UPDATE", addAndRemove(5, "NULL"), addAndRemove(20, "NULL")},
+		"a lock by an index": {"SELECT v FROM r WHERE k = 'a' FOR UPDATE", setAndUnset(10), setAndUnset(50)},
+		"a row that passed through a range": {
+			"SELECT v FROM r WHERE k = 'b' FOR UPDATE", "UPDATE r SET k = 'b' WHERE id = 50; UPDATE r SET k = 'z' WHERE id = 50",
+			"UPDATE r SET k = 'y' WHERE id = 50; UPDATE r SET k = 'z' WHERE id = 50",
+		},
+		"a lock on another branch": {
+			"SELECT v FROM `db/side`.r WHERE id = 10 FOR UPDATE", strings.ReplaceAll(setAndUnset(10), " r ", " `db/side`.r "),
+			setAndUnset(10),
+		},
+		"an emptied table": {"DELETE FROM r", addAndRemove(5, "NULL"), "DELETE FROM bag"},
+		"a table without a key": {
+			"DELETE FROM bag WHERE v = 1; INSERT INTO bag VALUES (2)", "DELETE FROM bag WHERE v = 1; INSERT INTO bag VALUES (1)",
+			"DELETE FROM bag WHERE v = 2; INSERT INTO bag VALUES (2)",
+		},
+		"a big transaction": {load(1000), addAndRemove(5190, "NULL"), addAndRemove(5200, "NULL")},
+		"a big rival": {
+			"INSERT INTO r VALUES (5190, NULL, 'q', 0)", load(1000) + "; DELETE FROM r WHERE id >= 1000",
+			load(6000) + "; DELETE FROM r WHERE id >= 1000",
+		},
+	}
+	const mark = "INSERT INTO mark VALUES (1); "
+	ways := map[string]struct{ begin, before, end string }{
+		"in the queue":   {"BEGIN", "", mark + "COMMIT"},
+		"as it is":       {"BEGIN", "", "COMMIT"},
+		"built ahead":    {"BEGIN", "", "INSERT INTO mark VALUES " + manyRows(1, 40, "(%d)") + "; COMMIT"},
+		"alone":          {"BEGIN", "SELECT * FROM `db/side`.t FOR SHARE", mark + "COMMIT"},
+		"with a message": {"BEGIN", "", mark + "CALL dolt_commit('-m', 'done')"},
+		"by DDL":         {"BEGIN", "", mark + "CREATE TABLE fresh (id INT)"},
+		"read committed": {"SET TRANSACTION ISOLATION LEVEL READ COMMITTED; BEGIN", "", "SELECT 1 FROM mark WHERE id = 0; COMMIT"},
+	}
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	a := server.withTable()
+	rivals := []testClient{server.connect("db"), serve(t, Options{Node: node}).connect("db")}
+	a.must("CREATE TABLE r (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci UNIQUE, k CHAR(1), v INT, KEY (k))",
+		"INSERT INTO r VALUES (10, 'a', 'a', 0), (30, 'c', 'c', 0), (50, 'e', 'e', 0)", "CREATE TABLE mark (id INT PRIMARY KEY)",
+		"CREATE TABLE bag (v INT)", "INSERT INTO bag VALUES (1), (2)", "CALL dolt_tag('start')")
+	for name, c := range cases {
+		for wayName, way := range ways {
+			for voter, b := range rivals {
+				for rival, want := range map[string]string{c.clashes: "^error 1213", c.passes: "^(\\w{32})?$"} {
+					a.must("ROLLBACK", "CALL dolt_reset('--hard', 'start')", "CALL dolt_branch('-f', 'side')")
+					a.mustAll(way.begin + "; " + c.own)
+					a.mustAll(way.before)
+					b.mustAll(rival)
+					answer := ""
+					for statement := range strings.SplitSeq(way.end, "; ") {
+						if answer == "" {
+							answer = a.ask(statement)
+						}
+					}
+					assert.Regexp(t, want, answer, "%s, %s, against voter %d", name, wayName, voter)
+				}
+			}
+		}
+	}
+}
+
+// A row is added and removed by commits that are not in the log when the transaction has its turn.
+func TestAChangeUnderWayClashesOnlyIfItLands(t *testing.T) {
+	for fate, want := range map[error]string{nil: "^error 1213", repo.ErrUnavailable: "^$"} {
+		node := newNode(t)
+		watcher := &queueWatcher{Sequencer: node.Sequencer()}
+		server := serve(t, Options{Node: sequencedNode{node, watcher}})
+		c, adder, remover := server.withTable(), server.connect("db"), server.connect("db")
+		c.must("BEGIN", "INSERT INTO t VALUES (3, 30)")
+		var release atomic.Pointer[func()]
+		wait := keepUnderWay(node, adder, "INSERT INTO t VALUES (3, 0), (4, 0)", &release, fate)
+		// This one clashes, and runs again on the commit under way.
+		chained, removed := make(chan struct{}), make(chan string)
+		watcher.chained.Store(new(sync.OnceFunc(func() { close(chained) })))
+		go func() { removed <- remover.ask("DELETE FROM t WHERE id = 2 OR v = 0") }()
+		<-chained
+		// The transaction opens a view before its turn, and one in it.
+		var views atomic.Int64
+		watcher.inTurn.Store(new(func() {
+			if views.Add(1) == 2 {
+				call(release.Load())
+			}
+		}))
+		assert.Regexp(t, want, c.ask("COMMIT"))
+		wait()
+		assert.Empty(t, <-removed)
+	}
+}
+
+func TestAChangeThatWasUndoneClashesAfterTheLogIsPruned(t *testing.T) {
+	for id, want := range map[int]string{1: "^error 1213", 2: "^$"} {
+		node := newNode(t)
+		c, rival := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
+		c.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
+		rival.must(fmt.Sprint("UPDATE t SET v = -v WHERE id = ", id), fmt.Sprint("UPDATE t SET v = -v WHERE id = ", id),
+			"CALL dolt_commit('-am', 'both')")
+		node.Prune()
+		assert.Regexp(t, want, c.ask("COMMIT"))
+	}
+}
+
+// logMeter counts the entries that writers read of the log.
+type logMeter struct {
+	repo.Sequencer
+	entries *atomic.Int64
+}
+
+type meteredLog struct {
+	repo.View
+	entries *atomic.Int64
+}
+
+func (m logMeter) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
+	view, err := m.Sequencer.Applied(ctx, atLeast)
+	return meteredLog{view, m.entries}, err
+}
+
+func (m meteredLog) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		for event, err := range m.View.Events(after) {
+			if m.entries.Add(1); !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestUnrelatedCommitsAreReadOnceAtMost(t *testing.T) {
+	const commits = 300
+	for elsewhere, most := range map[bool]int{false: 5, true: commits + 5} {
+		node, entries := newNode(t), new(atomic.Int64)
+		server := serve(t, Options{Node: sequencedNode{node, logMeter{node.Sequencer(), entries}}})
+		c, rival, overtaker := server.withTable(), server.connect("db"), serve(t, Options{Node: node}).connect("db")
+		if elsewhere {
+			rival = overtaker
+		}
+		c.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
+		for range commits {
+			rival.must("UPDATE t SET v = v + 1 WHERE id = 2")
+		}
+		onSubmit(node, func() { assert.Empty(t, overtaker.ask("UPDATE t SET v = 0 WHERE id = 2")) })
+		entries.Store(0)
+		c.must("COMMIT")
+		assert.LessOrEqual(t, int(entries.Load()), most)
+		c.expect("SELECT v FROM t", "1; 0")
+	}
+}
+
+func TestTheCleanUpAfterAClashIsNotCommitted(t *testing.T) {
+	const lock, unlock = "UPDATE t SET v = 1 WHERE id = 1", "UPDATE t SET v = 10 WHERE id = 1"
+	for _, interrupted := range []string{
+		"CREATE TABLE u (id INT)", "TRUNCATE t", "CALL dolt_branch('x')", "BEGIN", "LOCK TABLES t WRITE", "SELECT SUM(v) FROM t",
+	} {
+		for _, ending := range []string{"ROLLBACK", "BEGIN", "COMMIT", "SET autocommit = 0"} {
+			server := serve(t, Options{Node: newNode(t)})
+			loser, winner := server.withTable(), server.connect("db")
+			loser.must("SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN", lock)
+			winner.must(lock)
+			loser.refused(interrupted, 1213, "")
+			loser.refused(unlock, 1213, "ROLLBACK")
+			assert.Contains(t, loser.ask("UPDATE t SET v = ? WHERE id = 1", 10), "error 1213")
+			loser.refused("DROP TABLE t", 1213, "ROLLBACK")
+			loser.expect("SELECT v FROM t WHERE id = 1", "1")
+			if ending == "COMMIT" {
+				loser.refused(ending, 1213, "rolled back")
+			} else {
+				loser.must(ending)
+			}
+			loser.must("UPDATE t SET v = 2 WHERE id = 2", "COMMIT")
+			winner.expect("SELECT v FROM t", "1; 2")
+		}
+	}
+}
+
+// Without autocommit the client's own COMMIT decides, so a loop that only sends its statements again goes on working.
+func TestWithoutAutocommitAClashAtDDLNeedsNoRollback(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c, rival := server.withTable(), server.connect("db")
+	c.must("SET autocommit = 0", "UPDATE t SET v = v + 1 WHERE id = 1")
+	rival.must("UPDATE t SET v = v + 1 WHERE id = 1")
+	c.refused("CREATE TABLE u (id INT)", 1213, "")
+	c.must("UPDATE t SET v = v + 1 WHERE id = 1", "CREATE TABLE u (id INT)")
+	rival.expect("SELECT v FROM t", "12; 20")
+}
