@@ -172,6 +172,41 @@ func TestTheDoubtOfEarlierEntriesEndsIfTheFollowersClockWasTheWrongOne(t *testin
 	}
 }
 
+func TestTheDoubtOfEarlierEntriesStaysIfTheirClockIsSlewedRight(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, withClockOff(-time.Minute))
+	n := r.nodes[0]
+	n.create("main", small)
+	isRecorded := func() bool {
+		view := n.store.View()
+		defer view.Release()
+		recorded, err := repo.Latenesses(view)
+		require.NoError(t, err)
+		return len(recorded) > 0
+	}
+	// The leader saves its doubt after it has looked at the lateness.
+	savesDoubt := func() bool {
+		n.clocks.NoteFollower("relay", true, time.Now(), n.clocks.Stamp())
+		saved, _ := n.leadership.readDoubt()
+		return saved.Offset != 0
+	}
+	r.await("the lag to be recorded", func() bool { return savesDoubt() && isRecorded() })
+	n.slew.Store(int64(time.Minute))
+	r.await("the clocks to agree", func() bool { return !savesDoubt() })
+	require.True(t, isRecorded(), "a slew does not mend what the clock has dated")
+}
+
+func TestOnlyASlewThatMayHaveEndedALagKeepsItsDoubt(t *testing.T) {
+	const before, ms = time.Hour, time.Millisecond
+	for _, c := range []struct {
+		lag, slew time.Duration
+		keeps     bool
+	}{{time.Hour, 300 * ms, true}, {time.Hour, 200 * ms, false}, {time.Hour, -time.Minute, false}, {400 * ms, 150 * ms, true}} {
+		own := ownLateness{slewedThen: before, firstLag: c.lag}
+		require.Equal(t, c.keeps, own.mayBeSetRight(before+c.slew), "%+v", c)
+	}
+}
+
 func TestWhatASlowClockDatedAloneIsPutInDoubtByAnAddedVoter(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, withClockOff(-time.Hour))

@@ -155,7 +155,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 	}
 	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
 	if opts.Clock == nil {
-		opts.Clock = clocks.System
+		opts.Clock = clocks.System{}
 	}
 	m, err := machine.Load(opts.Store, opts.Format, opts.Credentials.GroupSecret)
 	if err != nil {

@@ -16,9 +16,17 @@ const maxLatenesses = 64
 type ownLateness struct {
 	repo.Lateness
 	booted time.Time
+	// slewedThen is clocks.Source.Slewed as of the first record, and firstLag the lag that it was for.
+	slewedThen, firstLag time.Duration
 	// alone has the entries that this clock has dated alone since another agreed with it, if hasUnconfirmed.
 	alone                    repo.Lateness
 	hasUnconfirmed, wasAlone bool
+}
+
+// mayBeSetRight reports whether a slew may have ended the lag. A small lag ends as soon as it is within the tolerance.
+// The steady correction of a drift counts too, which can only prolong a refusal.
+func (o *ownLateness) mayBeSetRight(slewed time.Duration) bool {
+	return slewed-o.slewedThen > min(reflog.ClockTolerance, (o.firstLag-reflog.ClockTolerance)/2)
 }
 
 // noteUnconfirmed looks once more after a voter was added, and then keeps what it saw: the group's entries count as confirmed.
@@ -46,6 +54,10 @@ func (l *leadership) recordLateness(ctx context.Context) error {
 	}
 	l.noteUnconfirmed()
 	own, isAgreed := l.lateness.Lateness, l.clocks.Skew() == nil && !l.clocks.Read().Unconfirmed
+	slewed := l.opts.Clock.Slewed()
+	if isAgreed && l.lateness.mayBeSetRight(slewed) { // the record stays for good, as after a step
+		own, l.lateness.Lateness = repo.Lateness{}, repo.Lateness{}
+	}
 	isGreater, isOver := lag > own.By && l.lateness.hasUnconfirmed, own.By > 0 && isAgreed
 	if isAgreed && !l.lateness.wasAlone { // other voters have confirmed this clock, so a later lag says nothing of the past
 		l.lateness.hasUnconfirmed = false
@@ -75,6 +87,9 @@ func (l *leadership) recordLateness(ctx context.Context) error {
 		return err
 	}
 
+	if own.By == 0 {
+		l.lateness.slewedThen, l.lateness.firstLag = slewed, lag
+	}
 	// The slack spares a new entry for each report that makes the lag a little greater.
 	own = l.lateness.alone
 	own.By = lag + reflog.ClockTolerance

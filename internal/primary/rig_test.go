@@ -68,8 +68,7 @@ type node struct {
 	storeFull atomic.Bool
 	// distance delays each new connection to the node.
 	distance atomic.Int64
-	// skew is added to the node's wall clock.
-	skew atomic.Int64
+	movedClock
 	// stalled, unless it is nil, holds up each sync until it is closed.
 	stalled atomic.Pointer[chan struct{}]
 	// stallsAll extends that to every use of the disk.
@@ -215,10 +214,7 @@ func (n *node) start() {
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
 		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.filesystem(), Logger: n.logger(),
 		Filler: filler, Milestones: n.places,
-		Clock: func() (time.Time, time.Duration) {
-			wall, uptime := clocks.System()
-			return wall.Add(time.Duration(n.skew.Load())), uptime
-		},
+		Clock: &n.movedClock,
 	}
 	if r.configure != nil {
 		r.configure(&opts)
@@ -409,3 +405,14 @@ func (n *node) refuses() {
 }
 
 func emptyDisk() *vfs.MemFS { return vfs.NewCrashableMem() }
+
+// movedClock adds skew to the wall clock, and slew to the boot clock as well.
+type movedClock struct{ skew, slew atomic.Int64 }
+
+func (c *movedClock) Slewed() time.Duration { return time.Duration(c.slew.Load()) }
+
+func (c *movedClock) Now() (time.Time, time.Duration) {
+	slewed := c.Slewed()
+	wall, uptime := clocks.System{}.Now()
+	return wall.Add(time.Duration(c.skew.Load()) + slewed), uptime + slewed
+}

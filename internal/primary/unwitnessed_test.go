@@ -11,15 +11,22 @@ import (
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 )
+
+type offClock struct {
+	clocks.Source
+	by time.Duration
+}
+
+func (c offClock) Now() (time.Time, time.Duration) {
+	wall, uptime := c.Source.Now()
+	return wall.Add(c.by), uptime
+}
 
 func withClockOff(by time.Duration) func(*Options) {
 	return func(o *Options) {
-		right := o.Clock
-		o.Clock = func() (time.Time, time.Duration) {
-			wall, uptime := right()
-			return wall.Add(by), uptime
-		}
+		o.Clock = offClock{o.Clock, by}
 	}
 }
 

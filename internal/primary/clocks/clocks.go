@@ -25,11 +25,22 @@ const (
 	probation = 5 * time.Minute
 )
 
-// Source reads a machine's wall clock and its boot clock at one moment.
-type Source func() (wall time.Time, uptime time.Duration)
+// Source is a machine's clocks.
+type Source interface {
+	// Now reads the wall clock and the boot clock at one moment.
+	Now() (wall time.Time, uptime time.Duration)
+	// Slewed is how far a time service has moved both of those since the boot, which they cannot show themselves.
+	Slewed() time.Duration
+}
 
 // System is the Source of this machine.
-func System() (wall time.Time, uptime time.Duration) {
+type System struct{}
+
+// Slewed implements Source.
+func (System) Slewed() time.Duration { return rawio.Slewed() }
+
+// Now implements Source.
+func (System) Now() (wall time.Time, uptime time.Duration) {
 	for { // a pause between the two would look like a jump
 		uptime, wall = rawio.Uptime(), time.Now().Round(0)
 		if rawio.Uptime()-uptime < reflog.ClockTolerance/10 {
@@ -84,7 +95,7 @@ func (b bounds) widened(uptime time.Duration) bounds {
 
 // New returns the set of a voter that has yet to hear from any other.
 func New(self string, source Source) *Set {
-	wall, uptime := source()
+	wall, uptime := source.Now()
 	return &Set{
 		self: self, source: source, others: map[string]bounds{}, trusted: wall.Add(-uptime),
 		followers: followers{run: rand.Uint64() | 1, listed: map[string]bounds{}, joined: map[string]bounds{}},
@@ -102,13 +113,13 @@ type Answer struct {
 
 // Ask must be called just before the question is sent.
 func (s *Set) Ask() Question {
-	_, uptime := s.source()
+	_, uptime := s.source.Now()
 	return Question{Sent: uptime}
 }
 
 // Answer tells the time by this voter's clock alone.
 func (s *Set) Answer(q Question) Answer {
-	wall, _ := s.source()
+	wall, _ := s.source.Now()
 	return Answer{Question: q, UnixMicro: wall.UnixMicro()}
 }
 
@@ -121,7 +132,7 @@ func (s *Set) Note(from string, a Answer) {
 
 // noteIn takes a clock that was read since an uptime.
 func (s *Set) noteIn(clocks map[string]bounds, from string, wall time.Time, since time.Duration) {
-	_, uptime := s.source()
+	_, uptime := s.source.Now()
 	b := bounds{wall.Add(-uptime), wall.Add(time.Microsecond - since), uptime}
 	if old, known := clocks[from]; known {
 		if old = old.widened(uptime); !old.low.After(b.high) && !b.low.After(old.high) {
@@ -175,7 +186,7 @@ func (s *Set) Skew() error {
 // read takes the middle clock, or of an even number the middle two. Where it can it takes the voter's own, which it
 // knows exactly.
 func (s *Set) read() (wall time.Time, _ Reading) {
-	wall, uptime := s.source()
+	wall, uptime := s.source.Now()
 	own := wall.Add(-uptime)
 	s.watchOwn(own, uptime)
 	all := append(nearest(s.others, own, uptime), own)
@@ -189,7 +200,7 @@ func (s *Set) read() (wall time.Time, _ Reading) {
 	}
 	reading := Reading{Earliest: low.Add(uptime), Latest: high.Add(uptime)}
 	if len(s.others) == 0 {
-		reading = s.followers.widen(reading, own, uptime)
+		reading = s.followers.widen(reading, own, uptime, s.source)
 	}
 	return wall, reading
 }

@@ -14,17 +14,30 @@ type group struct {
 	now   time.Time
 	skews []time.Duration
 	sets  []*Set
+	// slew moves both clocks of every voter.
+	slew time.Duration
 }
 
 func newGroup(voters int) *group {
 	g := &group{now: time.Unix(1_800_000_000, 0), skews: make([]time.Duration, voters)}
 	for i := range voters {
 		boot := g.now.Add(-time.Duration(i+1) * time.Hour)
-		g.sets = append(g.sets, New(fmt.Sprint("p", i), func() (time.Time, time.Duration) {
-			return g.now.Add(g.skews[i]), g.now.Sub(boot)
-		}))
+		g.sets = append(g.sets, New(fmt.Sprint("p", i), machine{g, i, boot}))
 	}
 	return g
+}
+
+// machine is the Source of one of a group's voters.
+type machine struct {
+	*group
+	voter int
+	boot  time.Time
+}
+
+func (m machine) Slewed() time.Duration { return m.slew }
+
+func (m machine) Now() (time.Time, time.Duration) {
+	return m.now.Add(m.skews[m.voter] + m.slew), m.now.Sub(m.boot) + m.slew
 }
 
 func (g *group) pass(d time.Duration) { g.now = g.now.Add(d) }

@@ -49,7 +49,7 @@ func (s *Set) Doubt() Doubt {
 // Resume acts as if the followers had just said again what raised a doubt, until any tells its time. It does nothing if the clock has
 // since been set to theirs. Only the same boot can show that: after another, a clock that was set looks like one that was not.
 func (s *Set) Resume(d Doubt) {
-	wall, uptime := s.source()
+	wall, uptime := s.source.Now()
 	if agree(wall.Add(-uptime), d.Booted.Add(d.Offset)) {
 		return
 	}

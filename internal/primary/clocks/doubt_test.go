@@ -12,7 +12,7 @@ func (g *group) restart(saved Doubt, reboots bool) {
 	g.pass(time.Minute)
 	source, boot := g.sets[0].source, g.now.Add(-time.Second)
 	if reboots {
-		source = func() (time.Time, time.Duration) { return g.now.Add(g.skews[0]), g.now.Sub(boot) }
+		source = machine{g, 0, boot}
 	}
 	g.sets[0] = New("p0", source)
 	g.sets[0].Resume(saved)

@@ -28,6 +28,8 @@ type followers struct {
 	areGuessed bool
 	// confirmed is the clock that was surely nearest to the voter's, when that last had a majority. It is zero until then.
 	confirmed bounds
+	// slewedThen is Source.Slewed as of that count.
+	slewedThen time.Duration
 	// doubt has the voter's clock and the middle of all, as of the last count. It is zero while they agree.
 	doubt bounds
 	// counted has the listed followers of the last count that had any clock. A doubt outlasts their silence.
@@ -43,7 +45,7 @@ const recountAfter = time.Second
 
 // Stamp is for a follower to repeat.
 func (s *Set) Stamp() Stamp {
-	_, uptime := s.source()
+	_, uptime := s.source.Now()
 	return Stamp{s.followers.run, uptime}
 }
 
@@ -57,7 +59,7 @@ func (s *Set) NoteFollower(name string, isListed bool, wall time.Time, notBefore
 		known = f.listed
 	}
 	if f.areGuessed {
-		if own, _ := s.source(); notBefore.Run != f.run && wall.Sub(own) <= reflog.ClockTolerance {
+		if own, _ := s.source.Now(); notBefore.Run != f.run && wall.Sub(own) <= reflog.ClockTolerance {
 			return // it shows nothing
 		}
 		clear(f.listed)
@@ -100,14 +102,14 @@ func (s *Set) Lag() (lag time.Duration, booted time.Time) {
 	if lag <= reflog.ClockTolerance {
 		lag = 0
 	}
-	wall, uptime := s.source()
+	wall, uptime := s.source.Now()
 	return lag, wall.Add(-uptime)
 }
 
 // widen adds to a reading the times that the followers' clocks make possible.
-func (f *followers) widen(r Reading, own time.Time, uptime time.Duration) Reading {
+func (f *followers) widen(r Reading, own time.Time, uptime time.Duration, source Source) Reading {
 	if f.countedAt == 0 || uptime-f.countedAt >= recountAfter {
-		f.doubt, f.countedAt, f.own = f.count(own, uptime), uptime, own
+		f.doubt, f.countedAt, f.own = f.count(own, uptime, source.Slewed()), uptime, own
 	}
 	r.Unconfirmed = own.Sub(f.confirmed.widened(uptime).low) > reflog.ClockTolerance
 	if f.doubt.at == 0 {
@@ -124,7 +126,7 @@ func (f *followers) widen(r Reading, own time.Time, uptime time.Duration) Readin
 	return r
 }
 
-func (f *followers) count(own time.Time, uptime time.Duration) (doubt bounds) {
+func (f *followers) count(own time.Time, uptime, slewed time.Duration) (doubt bounds) {
 	known, values := f.joined, nearest(f.joined, own, uptime)
 	if listed := nearest(f.listed, own, uptime); len(listed) > 0 {
 		known, values = f.listed, listed
@@ -140,11 +142,13 @@ func (f *followers) count(own time.Time, uptime time.Duration) (doubt bounds) {
 	if agree(own, low) && agree(own, high) {
 		reach := func(b bounds) time.Duration { return max(own.Sub(b.low), b.high.Sub(own)) }
 		f.confirmed = slices.MinFunc(slices.Collect(maps.Values(known)), func(a, b bounds) int { return cmp.Compare(reach(a), reach(b)) })
+		f.slewedThen = slewed
 		return bounds{}
 	}
-	// In a tie, a clock that had a majority and has not jumped since can only have drifted.
+	// In a tie, a clock that had a majority and has not jumped since can only have drifted, or been slewed.
 	if isTie := agree(own, low) || agree(own, high); isTie && f.confirmed.at != 0 {
-		since := f.confirmed.widened(uptime)
+		since, slew := f.confirmed.widened(uptime), slewed-f.slewedThen
+		since.low, since.high = since.low.Add(min(0, -slew)), since.high.Add(max(0, -slew))
 		low, high = clamp(low, since.low, since.high), clamp(high, since.low, since.high)
 	}
 	ends := []time.Time{own, low, high}

@@ -51,6 +51,19 @@ func TestALoneVotersReadingHasTheTrueTimeWhicheverClockIsWrong(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsSlewedAwayFromItsOnlyFollowersIsInDoubt(t *testing.T) {
+	for _, step := range []time.Duration{80 * time.Millisecond, -80 * time.Millisecond} {
+		g := newGroup(1)
+		for range 60 {
+			g.report("relay", true, 0, 0, 0)
+			reading := g.sets[0].Read()
+			require.WithinRange(t, g.now, reading.Earliest.Add(-reflog.ClockTolerance), reading.Latest.Add(reflog.ClockTolerance))
+			g.pass(time.Second)
+			g.slew += step
+		}
+	}
+}
+
 func TestFollowersThatCannotKnowBetterRaiseNoDoubt(t *testing.T) {
 	for name, reports := range map[string]func(g *group){
 		"the only one jumps": func(g *group) {
