@@ -16,6 +16,7 @@ times in doubt are refused. A doubt lasts while the followers are silent, and [r
 what a fast clock dated before they spoke. For a slow clock, the leader records a ref that gives each unconfirmed entry of the epoch the margin that it lacks.
 A doubt also outlasts a restart. Within half a second the voter saves its followers' names and offset in the file `CLOCK-DOUBT`. The next process
 acts as if they had just said that again, [until any tells its time,](resumed-doubt-outvotes-live-follower.md) unless the clock has been set to theirs in the same boot. So a start reads no log for it.
+A clock that is [slewed](slewed-clock-passes-for-unchanged.md) counts as changed, like one that is set.
 What is left is a voter that has heard no other node since its clock went wrong, and one whose followers
 [have left or were forgotten.](gone-replicas-clock-doubt-never-ends.md)
 
@@ -27,7 +28,7 @@ and the seeded `TestALoneVotersReadingHasTheTrueTimeWhicheverClockIsWrong`. For 
 
 **Cost.** If half of a lone voter's cluster has wrong clocks, times are refused although the voter's is right. If they then fall silent,
 that lasts until another follower speaks or they are forgotten. So it does if the voter's clock is set right during a reboot. If the first follower that a lone primary hears has a fast
-clock, the times within its error after each earlier entry are refused. That ends when its clock is set, unless the primary has restarted since.
+clock, the times within its error after each earlier entry are refused. That ends when its clock is set, unless the primary has restarted since, or its own clock has been slewed forward.
 
 **Tried and failed.** Not built: one wide margin back to the last confirmed entry, as for a fast clock, needs no ref. But a first follower
 that is a second fast would then put the whole past in doubt for good. Nor is a forward jump taken for a sign that the clock was slow, since a
