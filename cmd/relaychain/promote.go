@@ -24,10 +24,10 @@ type promoteCmd struct {
 	SurvivorUser     string            `placeholder:"USER" help:"A second user, for the nodes that do not take the first."`
 	SurvivorPassword string            `env:"RELAYCHAIN_SURVIVOR_PASSWORD" help:"The password of that user."`
 	Admit            []string          `placeholder:"NAME" help:"For data of an earlier release that cannot know who was forgotten: a relay or replica that may join, or a pattern of those in --dir. May be repeated."`
-	AllNamed         bool              `help:"Say that --survivor names every replica that joined with a token and still exists."`
+	AllNamed         bool              `help:"Say that --survivor names every replica that joined with a token and still exists, or that there is none. Needed unless half of the old primaries are asked."`
 	InDoubt          promotion.InDoubt `placeholder:"keep|aside" help:"What to do with writes that no node knows to be confirmed: land them, or put their commits on branches recovered/EPOCH/NAME. --force alone keeps them."`
 	Yes              bool              `help:"Act. Without it, the plan is shown and nothing changes."`
-	Force            bool              `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
+	Force            bool              `help:"Act even if the primary group still works, another node has more of the log or was not asked, some history could not be copied, or this node is damaged or empty."`
 }
 
 func (*promoteCmd) Help() string {
@@ -38,7 +38,7 @@ goes back to the last whole commit. First make sure that the lost primaries stay
 Example:
 
   relaychain promote --config atlas/relay-1/relaychain.toml --dir atlas
-  relaychain promote --config atlas/relay-1/relaychain.toml --dir atlas --yes`
+  relaychain promote --config atlas/relay-1/relaychain.toml --dir atlas --yes --all-named`
 }
 
 func (c *promoteCmd) Run(ctx context.Context) error {

@@ -24,8 +24,6 @@ func (*tokenCmd) Help() string {
 data, so keep it secret. To revoke it, forget its ID. It also ends when its maker is removed, is no longer an admin,
 or gets a new password.
 
-The cluster's first token needs every node that could be promoted to be in touch.
-
 Examples:
 
   relaychain token --node 127.0.0.1:7400 --ttl 10m

@@ -243,7 +243,7 @@ func (i *instance) objectToBareOrder(ctx context.Context, request httpapi.Promot
 	switch {
 	case err != nil:
 		return err
-	case plan.Others:
+	case plan.Others, len(plan.Electorates) == 0: // only a sound Raft log of its own shows that it is alone
 		return errors.New("no other node was asked, and one may have more")
 	}
 	return plan.Flaw(i.Config().Name)

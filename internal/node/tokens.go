@@ -50,11 +50,6 @@ func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (htt
 	if err != nil {
 		return httpapi.IssuedToken{}, err
 	}
-	if len(decided.Tokens) == 0 && len(cluster.Nodes) > 1 {
-		if err := i.announceTokens(r.Context(), decided); err != nil {
-			return httpapi.IssuedToken{}, err
-		}
-	}
 	authority, _ := pem.Decode(i.credentials.Keys().Authority)
 	token := httpapi.Token{
 		ID: decision.NewTokenID(head), Expires: time.Now().Add(request.Lifetime).Round(time.Second).UTC(),
@@ -85,7 +80,7 @@ func (i *instance) needUsers(ctx context.Context) error {
 // recordToken also clears away the tokens that have expired.
 func (i *instance) recordToken(ctx context.Context, token httpapi.Token, decided decision.Record) error {
 	author := httpapi.RightsOf(ctx).Author
-	edit := decision.Edit{AddToken: &decision.Token{ID: token.ID, Expires: token.Expires, Maker: author.Name}}
+	edit := decision.Edit{AddToken: &decision.Token{ID: token.ID, Expires: token.Expires, Maker: author.Name}, Joined: true}
 	if author.Account == 0 {
 		edit.AddToken.Node = i.Config().Name
 		edit.AddToken.Password = i.users.OwnPassword(author.Name)

@@ -39,7 +39,7 @@ func tryBackup(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 
 	r.writesResume(n) // so the group has a write that the backup lacks
 	r.note(n.Name, "restored copy")
-	if err := r.relaychainOn(r.ctx, n, "promote", "--config", spare.configPath(), "--yes"); err != nil {
+	if err := r.relaychainOn(r.ctx, n, "promote", "--config", spare.configPath(), "--yes", "--all-named"); err != nil {
 		assert.True(r.t, r.wasAbused(n), "%v", err)
 		return
 	}

@@ -108,7 +108,7 @@ func TestARestoredPrimaryIsCaught(t *testing.T) {
 			// The cure that it names: the node that has the most becomes the primary.
 			primary.Kill()
 			require.NoError(t, upper.Stop())
-			output, err := r.relaychain("promote", "--config", upper.Config, "--dir", string(r.Dir()), "--yes")
+			output, err := r.relaychain("promote", "--config", upper.Config, "--dir", string(r.Dir()), "--yes", "--all-named")
 			require.NoError(t, err, output)
 			r.up(upper)
 			r.awaitWritable(upper, "cured")

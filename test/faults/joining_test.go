@@ -19,14 +19,6 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
-// makeFirstToken precedes the faults, since that one needs all nodes in touch.
-func (r *rig) makeFirstToken() {
-	require.NoError(r.t, r.eventually(func(ctx context.Context) error {
-		_, err := r.Nodes(status.Primary)[0].Client.Token(ctx, httpapi.TokenRequest{Lifetime: time.Hour})
-		return err
-	}))
-}
-
 func joinBeside(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 	r.visit(n, nil, random, func(string) { during() })
 }

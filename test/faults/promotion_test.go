@@ -23,7 +23,7 @@ import (
 func (r *rig) promote(n *localcluster.Node, flags ...string) (plan operate.Promotion) {
 	r.t.Helper()
 	require.NoError(r.t, n.Stop())
-	output, err := r.relaychain(append([]string{"promote", "--config", n.Config, "--dir", string(r.Dir()), "--yes", "--json"}, flags...)...)
+	output, err := r.relaychain(append([]string{"promote", "--config", n.Config, "--dir", string(r.Dir()), "--yes", "--all-named", "--json"}, flags...)...)
 	require.NoError(r.t, err, output)
 	require.NoError(r.t, json.Unmarshal([]byte(output), &plan), output)
 	r.up(n)

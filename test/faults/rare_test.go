@@ -22,7 +22,6 @@ import (
 func TestEachRareOperation(t *testing.T) {
 	r := stormRig(t, stormTopologyOf(3, cmp.Or(*relays, 2), cmp.Or(*replicas, 4)))
 	r.churn(stormWorkload(r))
-	r.makeFirstToken()
 	var onVoters, onFollowers []fault
 	for _, f := range rareOperations {
 		if f.role == status.Primary {

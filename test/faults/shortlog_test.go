@@ -38,7 +38,7 @@ func TestAPromotedReplicaThatHadNotFilledInItsLogLeavesARelayItsHistory(t *testi
 	primary.Kill()
 	heal()
 
-	output, err := r.relaychain("promote", "--config", heir.Config, "--dir", string(r.Dir()), "--yes")
+	output, err := r.relaychain("promote", "--config", heir.Config, "--dir", string(r.Dir()), "--yes", "--all-named")
 	require.Error(t, err, output)
 	require.Contains(t, output, "has not filled in its log")
 	require.NoError(t, elder.Start())

@@ -152,7 +152,7 @@ func (s objectStore) restoresAPastMoment(t *testing.T) {
 	}
 
 	s.exits(t, 0, "restore", then.Dir, a.first.Data)
-	exits(t, 0, "promote", "--config", a.first.Config, "--yes")
+	exits(t, 0, "promote", "--config", a.first.Config, "--yes", "--all-named")
 	a.requireRebuiltAs(friday, saturday)
 
 	// The archive's whole backup has its past too.

@@ -164,7 +164,7 @@ func TestAPromotionRestartsNoMirrorThatWasStopped(t *testing.T) {
 	exits(t, 0, "wait", "--whole", "--node", lost.HTTP)
 	require.NoError(t, lost.Wipe())
 	require.NoError(t, relay.Stop())
-	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, relay)
 	addPlaces(t, relay, 3, 3)
 	awaitPlaces(t, "1,2,3", relay)

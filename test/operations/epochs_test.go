@@ -38,7 +38,7 @@ func backUp(t *testing.T, n *localcluster.Node) string {
 func restore(t *testing.T, n *localcluster.Node, backup string) {
 	require.NoError(t, n.Wipe())
 	require.NoError(t, os.CopyFS(n.Data, os.DirFS(backup)))
-	exits(t, 0, "promote", "--config", n.Config, "--yes")
+	exits(t, 0, "promote", "--config", n.Config, "--yes", "--all-named")
 }
 
 // readAtLeast reads with a bare minimum position, by a fast lookup and by the engine, which must agree.
@@ -118,7 +118,7 @@ func TestALostPositionIsRefusedForEver(t *testing.T) {
 		cfg.MinHistory.Duration = time.Second
 		return nil
 	}))
-	second := asJSON[operate.Promotion](t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes")
+	second := asJSON[operate.Promotion](t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, primary)
 	eventually(t, func(c *assert.CollectT) {
 		_, err := primary.Client.Collect(t.Context(), httpapi.CollectRequest{})
@@ -235,11 +235,11 @@ func TestPromoteIsRunAgainFromAnyPoint(t *testing.T) {
 				require.NoError(t, err)
 				before[path] = content
 			}
-			exits(t, 0, "promote", "--config", relay.Config, "--dir", dir, "--yes")
+			exits(t, 0, "promote", "--config", relay.Config, "--dir", dir, "--yes", "--all-named")
 			for path, content := range before {
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 			}
-			exits(t, 0, "promote", "--config", relay.Config, "--dir", dir, "--yes")
+			exits(t, 0, "promote", "--config", relay.Config, "--dir", dir, "--yes", "--all-named")
 			// The topology still has the node as a relay.
 			exits(t, 0, "init", "--topology", filepath.Join(dir, "local.toml"), "--dir", dir, "--renew", relay.Name)
 			start(t, c, relay)

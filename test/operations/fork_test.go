@@ -29,7 +29,7 @@ func TestAReplicaBelowAForkSaysSo(t *testing.T) {
 
 	require.NoError(t, primary.Wipe())
 	require.NoError(t, os.CopyFS(primary.Data, os.DirFS(backup)))
-	exits(t, 0, "promote", "--config", primary.Config, "--yes")
+	exits(t, 0, "promote", "--config", primary.Config, "--yes", "--all-named")
 	start(t, c, primary)
 	addPlaces(t, primary, 3, 3)
 	awaitFinding(t, upper, status.Fork, "move its data directory aside")

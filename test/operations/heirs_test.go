@@ -81,7 +81,7 @@ func TestAPromotedReplicaLeavesTheRelaysTheirHistory(t *testing.T) {
 			require.NoError(t, relay.Follow(heir.Name))
 			require.NoError(t, relay.Start())
 			eventually(t, func(c *assert.CollectT) { statusOf(c, relay) })
-			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 			start(t, c, heir)
 			addPlaces(t, heir, 3, 3)
 			awaitPlaces(t, "1,2,3", relay)
@@ -134,7 +134,7 @@ func TestRootTellsTheRestoredVolumeOfAServiceAccountFromASurvivor(t *testing.T) 
 		t.Cleanup(func() { _ = os.Remove(theirs) })
 		require.NoError(t, errors.Join(os.Rename(record, theirs), os.Chown(theirs, service, service)))
 	}
-	exits(t, 0, "promote", "--config", primary.Config, "--yes")
+	exits(t, 0, "promote", "--config", primary.Config, "--yes", "--all-named")
 	start(t, c, primary)
 	assert.Empty(t, validTokens(t, primary))
 }
@@ -160,7 +160,7 @@ func TestThePromotionOfAnArchiveDoesNotTakeTheFloorBack(t *testing.T) {
 			}
 			primary.Kill()
 			require.NoError(t, errors.Join(archive.Stop(), archive.Set(config.Overrides{"history": "0s", "min_history": "1h"})))
-			exits(t, 0, "promote", "--config", archive.Config, "--dir", string(c.Dir()), "--yes")
+			exits(t, 0, "promote", "--config", archive.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 			start(t, c, archive)
 			assert.GreaterOrEqual(t, statusOf(t, archive).Floor, floor)
 		})
@@ -194,7 +194,7 @@ func TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone(t *testing.T) {
 				exits(t, 0, "seed", "--node", primary.HTTP, "--at", fmt.Sprint(branched+2), heir.Data)
 			}
 			primary.Kill()
-			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 			require.NoError(t, errors.Join(relay.Wipe(), relay.Follow(heir.Name)))
 			start(t, c, heir, relay)
 			for _, n := range []*localcluster.Node{heir, relay, replica} {
@@ -218,7 +218,7 @@ func TestAPromotionDoesNotTakeTheFloorBackToTheStartOfARestartedArchive(t *testi
 	primary.Kill()
 	require.NoError(t, errors.Join(heir.Stop(), heir.Set(config.Overrides{"min_history": "1h"}), archive.Stop(), archive.Start()))
 	eventually(t, func(c *assert.CollectT) { statusOf(c, archive) })
-	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, heir)
 	assert.GreaterOrEqual(t, statusOf(t, heir).Floor, floor)
 }
@@ -242,7 +242,7 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
 	primary.Kill()
 	require.NoError(t, errors.Join(heir.Stop(), relay.Follow(heir.Name)))
-	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	started := time.Now()
 	start(t, c, heir)
 	require.Zero(t, statusOf(t, heir).Oldest, "the relay must be resynced")

@@ -31,7 +31,7 @@ func relayTakesOver(t *testing.T, c *localcluster.Cluster, flags ...string) *loc
 		n.Kill()
 	}
 	require.NoError(t, relay.Stop())
-	exits(t, 0, append([]string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}, flags...)...)
+	exits(t, 0, append([]string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--all-named"}, flags...)...)
 	start(t, c, relay)
 	return relay
 }
@@ -55,7 +55,7 @@ func TestAVoterThatSetItsDataAsideIsNotPromotedEmpty(t *testing.T) {
 	spoil(t, survivor, "MANIFEST")
 	require.NoError(t, survivor.Start())
 	awaitFinding(t, survivor, status.NoQuorum, "")
-	promote := []string{"promote", "--node", survivor.HTTP, "--dir", string(c.Dir()), "--yes"}
+	promote := []string{"promote", "--node", survivor.HTTP, "--dir", string(c.Dir()), "--yes", "--all-named"}
 	assert.Contains(t, exits(t, 1, promote...), filepath.Join(survivor.Data, "damaged"))
 
 	exits(t, 0, append(promote, "--force")...)
@@ -224,7 +224,7 @@ func TestWaitCountsTheFollowersThatWereDownDuringARestore(t *testing.T) {
 	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
 	backup := backUp(t, relay) // a follower's data does not list the other nodes
 	require.NoError(t, errors.Join(primary.Wipe(), relay.Wipe(), replica.Wipe(), os.CopyFS(primary.Data, os.DirFS(backup))))
-	exits(t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, primary)
 	assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--whole", "--timeout", "2s"), "0 of 2")
 	start(t, c, relay, replica)
@@ -262,7 +262,7 @@ func TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock(t *testing.T)
 	}
 	promote := func(name string) uint64 {
 		return asJSON[operate.Promotion](t, 0,
-			"promote", "--config", c.Node(name).Config, "--dir", string(c.Dir()), "--yes").Epoch
+			"promote", "--config", c.Node(name).Config, "--dir", string(c.Dir()), "--yes", "--all-named").Epoch
 	}
 	first := promote("relay-1")
 	require.Equal(t, first, c.Dir().LastEpoch())
@@ -283,7 +283,7 @@ func TestPromoteAsksForAReplicaThatJoinedWithAToken(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, other[0].PID())
 
-	promote := []string{"promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes"}
+	promote := []string{"promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes", "--all-named"}
 	assert.Regexp(t, web.Name+`( at \S+)? was not asked`, exits(t, 1, promote...))
 	exits(t, 0, append(promote, "--survivor", web.HTTP)...)
 }
@@ -314,7 +314,7 @@ func TestPromoteFindsANodeThatRunsElsewhereThanItsFileInTheDirectorySays(t *test
 		require.NoError(t, os.MkdirAll(filepath.Dir(dir.Config(n.Name)), 0o700))
 		require.NoError(t, cfg.Write(dir.Config(n.Name)))
 	}
-	promote := []string{"promote", "--config", behind.Config, "--dir", string(dir), "--yes"}
+	promote := []string{"promote", "--config", behind.Config, "--dir", string(dir), "--yes", "--all-named"}
 	assert.Contains(t, exits(t, 1, promote...), "primary-2 may be running")
 	assert.Contains(t, exits(t, 1, append(promote, "--survivor", moved.HTTP)...), "promote it instead")
 }

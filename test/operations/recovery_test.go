@@ -58,7 +58,7 @@ func TestPromoteTheSurvivingVoter(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(3, 0, 1))
 	survivor, replica := c.Node("primary-1"), c.Node("replica-1")
-	promote := []string{"promote", "--node", survivor.HTTP, "--dir", string(c.Dir())}
+	promote := []string{"promote", "--node", survivor.HTTP, "--dir", string(c.Dir()), "--all-named"}
 	addPlaces(t, survivor, 1, 2)
 	assert.Contains(t, exits(t, 1, append(promote, "--yes")...), "still works")
 
@@ -92,7 +92,7 @@ func TestPromoteAFollowerShowsWhatWouldBeLost(t *testing.T) {
 	assert.Contains(t, refusal, "promote it instead")
 
 	require.NoError(t, relay.Stop())
-	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, relay, behind)
 	addPlaces(t, relay, 4, 4)
 	awaitPlaces(t, "1,2,3,4", behind, replica)
@@ -117,7 +117,7 @@ func TestRestoreTheWholeClusterFromABackup(t *testing.T) {
 	}
 
 	require.NoError(t, os.CopyFS(first.Data, os.DirFS(backup)))
-	promoted := asJSON[operate.Promotion](t, 0, "promote", "--config", first.Config, "--yes")
+	promoted := asJSON[operate.Promotion](t, 0, "promote", "--config", first.Config, "--yes", "--all-named")
 	require.NotZero(t, promoted.Epoch)
 	start(t, c, first)
 	for _, n := range c.Nodes(status.Primary)[1:] {

@@ -26,7 +26,7 @@ func promoteRivals(t *testing.T, fastBy time.Duration) (c *localcluster.Cluster,
 	}
 	require.NoError(t, c.Dir().RecordEpoch(uint64(time.Now().Add(fastBy).UnixMicro())))
 	for _, n := range []*localcluster.Node{earlier, later} {
-		exits(t, 0, "promote", "--config", n.Config, "--dir", string(c.Dir()), "--yes")
+		exits(t, 0, "promote", "--config", n.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 		require.NoError(t, c.Dir().RecordEpoch(0))
 	}
 	return c, earlier, later
@@ -64,7 +64,7 @@ func TestAnAbandonedPromotionWhoseNumberIsAheadOfTheClockDoesNotTakeOver(t *test
 	awaitStopped(t, living)
 
 	require.NoError(t, errors.Join(abandoned.Stop(), living.Stop()))
-	exits(t, 0, "promote", "--config", living.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", living.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, living)
 	addPlaces(t, living, 3, 3)
 	require.NoError(t, c.Node("replica-1").Restart())

@@ -179,7 +179,7 @@ func TestAfterAPromotionWaitCountsANamedJoinedReplicaThatServesWithoutProof(t *t
 	awaitMembers(t, c.Node("primary-1"), 3)
 	awaitPlaces(t, "1", replica.Node)
 
-	relay := relayTakesOver(t, c, "--survivor", replica.HTTP, "--all-named")
+	relay := relayTakesOver(t, c, "--survivor", replica.HTTP)
 	addPlaces(t, relay, 2, 2)
 	assert.Contains(t, exits(t, 2, "wait", "--node", relay.HTTP, "--timeout", "15s"), replica.Name)
 	awaitPlaces(t, "1", replica.Node)
@@ -234,7 +234,7 @@ func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows(t *testing.T) 
 	replica, _ := joinThroughProxy(t, c.Node("primary-1")) // its only upstream is about to be lost
 	awaitPlaces(t, "1", replica.Node)
 
-	relay := relayTakesOver(t, c, "--all-named")
+	relay := relayTakesOver(t, c)
 	addPlaces(t, relay, 2, 2)
 	exits(t, 0, "wait", "--node", relay.HTTP)
 	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")
@@ -251,7 +251,7 @@ func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatIsLooserThanTheHeir(t *tes
 	exits(t, 0, "wait", "--node", c.Node("primary-1").HTTP)
 
 	require.NoError(t, c.Node("relay-1").Set(config.Overrides{"max_staleness": "3s"}))
-	relay := relayTakesOver(t, c, "--all-named")
+	relay := relayTakesOver(t, c)
 	addPlaces(t, relay, 2, 2)
 	exits(t, 0, "wait", "--node", relay.HTTP)
 	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")

@@ -11,27 +11,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
 
-func TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted(t *testing.T) {
+func TestANodeThatMissedTheFirstTokenIsPromotedOnlyOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 2, 0))
 	primary, relay, away := c.Node("primary-1"), c.Node("relay-1"), c.Node("relay-2")
 	addPlaces(t, primary, 1, 1)
 	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
 	require.NoError(t, away.Stop())
-	for range 2 {
-		require.Contains(t, exits(t, 1, "token", "--node", primary.HTTP), away.Name)
-	}
-	require.NotZero(t, runWith(t, "", "token", "--node", primary.HTTP, "--force").code, "nobody's word stands in for the node")
-	start(t, c, away)
-	tokenOf(t, primary)
-	away.Kill()
 	tokenOf(t, primary)
 
 	primary.Kill()
@@ -110,7 +102,7 @@ func TestAfterARestoreOnTheSameMachineWaitCountsSuchAReplicaUnasked(t *testing.T
 			if hadToken {
 				promote = withoutDir(promote)
 			}
-			exits(t, 0, promote...)
+			exits(t, 0, append(promote, "--all-named")...)
 			start(t, c, primary)
 			addPlaces(t, primary, 2, 2)
 			assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "4s"), "Still without it: "+replica.Name)
@@ -134,16 +126,11 @@ func TestAfterARestoreOnAnotherMachineWaitCountsSuchAReplicaToo(t *testing.T) {
 			if hadToken {
 				promote = withoutDir(promote)
 			}
-			last := runWith(t, "", promote...)
-			if last.code == 0 {
-				start(t, c, primary)
-				addPlaces(t, primary, 2, 2)
-				last = runWith(t, "", "wait", "--node", primary.HTTP, "--timeout", "1m")
-			}
-			awaitPlaces(t, "1", replica)
-			knownbug.Open(t, "wait-misses-unproven-replica", "wait has passed", func(t require.TestingT) {
-				require.NotZero(t, last.code, "promote has asked nothing, and wait has passed")
-			})
+			require.Contains(t, exits(t, 1, promote...), "add --all-named")
+			exits(t, 0, append(promote, "--survivor", replica.HTTP, "--force")...)
+			start(t, c, primary)
+			addPlaces(t, primary, 2, 2)
+			assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "4s"), "Still without it: "+replica.Name)
 		})
 	}
 }
@@ -162,8 +149,7 @@ func TestThePromotionOfANodeThatWasForgottenBeforeTheFirstTokenAsksForJoinedRepl
 	require.NoError(t, primary.Wipe())
 	loseMilestone(t, primary)
 
-	promoted := runWith(t, "", "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
-	knownbug.Open(t, "forced-token-hides-joined-replicas", "has asked nothing", func(t require.TestingT) {
-		require.NotZero(t, promoted.code, "promote has asked nothing, and has lost what only the replica had")
-	})
+	promote := []string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}
+	assert.Contains(t, exits(t, 1, promote...), "add --all-named")
+	assert.Contains(t, exits(t, 1, append(promote, "--survivor", replica.HTTP, "--all-named")...), replica.Name+" has more")
 }

@@ -155,7 +155,7 @@ func TestResumingLeavesThePrimariesOfAnEarlierEpochDown(t *testing.T) {
 		addPlaces(t, c.Node("primary-1"), 1, 1)
 		exits(t, 0, "wait", "--node", c.Node("primary-1").HTTP, "--whole")
 		require.NoError(t, errors.Join(c.Node("relay-1").Stop(), c.Node("primary-1").Stop()))
-		exits(t, 0, "promote", "--config", c.Node("relay-1").Config, "--dir", dir, "--yes")
+		exits(t, 0, "promote", "--config", c.Node("relay-1").Config, "--dir", dir, "--yes", "--all-named")
 	}()
 
 	c := open()

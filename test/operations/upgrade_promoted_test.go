@@ -32,7 +32,7 @@ func (r release) testPromotedClusterGoesOn(t *testing.T) {
 	require.Less(t, uint64(old.Position), uint64(100), "the old epoch keeps its positions")
 
 	require.NoError(t, primary.Stop())
-	exits(t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, primary)
 	addPlaces(t, primary, 7, 7)
 	awaitPlaces(t, "1,3,4,5,6,7", nodes...)

@@ -56,7 +56,7 @@ func (r release) testBackupIsRestored(t *testing.T) {
 		require.NoError(t, n.Wipe())
 	}
 	require.NoError(t, os.Rename(backup, first.Data))
-	exits(t, 0, "promote", "--config", first.Config, "--dir", string(c.Dir()), "--yes",
+	exits(t, 0, "promote", "--config", first.Config, "--dir", string(c.Dir()), "--yes", "--all-named",
 		"--admit", "relay-*", "--admit", "replica-1")
 	nodes, unnamed := append(c.Nodes(status.Relay, status.Replica), first), c.Node("replica-2")
 	start(t, c, first, c.Node("relay-1"), c.Node("replica-1"))
@@ -81,7 +81,7 @@ func TestAnOldBackupOfAFollowerDoesNotPassForASurvivorOnARelay(t *testing.T) {
 		require.NoError(t, n.Wipe())
 	}
 	require.NoError(t, os.Rename(filepath.Join(string(c.Dir()), "backup"), relay.Data))
-	promote := []string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}
+	promote := []string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--all-named"}
 	assert.Contains(t, exits(t, 1, promote...), "--admit")
 	require.NoError(t, relay.Start()) // without primaries it learns nothing
 	eventually(t, func(c *assert.CollectT) {

@@ -139,7 +139,8 @@ func Promotion(w io.Writer, p operate.Promotion) {
 			cmp.Or(Names(p.Admitted), "none"))
 	}
 	if p.MayMissJoined {
-		fmt.Fprintln(w, "Replicas have had tokens to join with. Anything later that only an unnamed one has is lost.")
+		fmt.Fprintln(w, "Replicas that joined with a token may be unknown here, and anything later that only they have is lost. "+
+			"Name each with --survivor, and add --all-named, also if there is none.")
 	}
 	if p.Leader != "" {
 		fmt.Fprintf(w, "The primary group still works, led by %s.\n", plain(p.Leader))

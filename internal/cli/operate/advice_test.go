@@ -48,7 +48,14 @@ func (d described) survivor() Survivor {
 	return s
 }
 
+// planAmong has the operator's word that all joined replicas are named.
 func (d described) planAmong(t *testing.T, survivors ...Survivor) Promotion {
+	plan := d.planWithoutWord(t, survivors...)
+	plan.MayMissJoined = false
+	return plan
+}
+
+func (d described) planWithoutWord(t *testing.T, survivors ...Survivor) Promotion {
 	plan, err := PlanPromotion(t.Context(), d, survivors)
 	require.NoError(t, err)
 	return plan

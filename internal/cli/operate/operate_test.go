@@ -54,6 +54,7 @@ func TestOnlyANodeThatIsDownIsLeftOutOfAPromotion(t *testing.T) {
 		require.NoError(t, err)
 		plan, err := PlanPromotion(t.Context(), laggingRelay{}, survivors)
 		require.NoError(t, err)
+		plan.MayMissJoined = false
 		return plan.Objection()
 	}
 	node := answering(t, http.StatusUnauthorized, httpapi.Error{

@@ -63,7 +63,7 @@ type Promotion struct {
 	// Unnamed lists the followers that were not asked, since neither the directory nor an address led to them.
 	Unnamed []string `json:"unnamed,omitempty"`
 	// MayMissJoined says that a replica which joined with a token may be unknown to all that were asked. It may have more,
-	// or serve without proof where `wait` does not count it.
+	// or serve without proof where `wait` does not count it. Data that shows no token may be older than the first one.
 	MayMissJoined bool `json:"may_miss_joined,omitempty"`
 	// ShutsOutAll says that the data is a backup which cannot know who was forgotten. So every earlier token ends, and every
 	// name is forgotten but for Admitted and the primaries in the node's file.
@@ -108,8 +108,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	plan.Survivors = withOverlooked(plan.Survivors, plan.self)
 	all := append(slices.Clone(plan.Survivors), plan.self)
-	isTrial := self.Restored && len(survivors) == 0 // it takes over no cluster, and so no replica
-	plan.Unnamed, plan.MayMissJoined = unnamed(all), self.AdmitsReplicas && !isTrial && !coverEveryMajority(all)
+	plan.Unnamed, plan.MayMissJoined = unnamed(all), !coverEveryMajority(all)
 	// A later leader that refused anything has entries in one of those logs, and that voter is then ahead.
 	plan.MayBeRefused = self.MayBeRefused && !coverEveryMajority(all)
 	var above uint64
@@ -321,11 +320,13 @@ func (p Promotion) Objection() error {
 			"and replicas that may join with --admit, and all others are shut out", p.Name)
 	}
 	if p.MayMissJoined && p.isRestore {
-		return errors.New("a replica that joined after the backup may go on serving without proof, and `wait` would not " +
-			"count it; stop each or name it with --survivor, and then say that no other runs with --all-named")
+		return errors.New("a backup cannot know which replicas joined with a token after it was made. One may go on serving " +
+			"without proof, and `wait` would not count it; stop each or name it with --survivor, and add --all-named. " +
+			"If there is none, or you only try the backup out, just add --all-named")
 	} else if p.MayMissJoined {
-		return errors.New("a replica that joined with a token may have more, and the nodes that were asked cannot " +
-			"list those; name each with --survivor, and then say that there is no other with --all-named")
+		return errors.New("fewer than half of the old primaries could vouch for the log, so a replica that joined with a " +
+			"token may have more, unknown to the nodes that were asked; name each with --survivor, and add --all-named. " +
+			"If there is none, just add --all-named")
 	}
 	return nil
 }

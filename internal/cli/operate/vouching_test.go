@@ -14,22 +14,33 @@ import (
 
 func voterAmong(name string, position reflog.Position, voters ...string) described {
 	d := voterAt(name, position, 2)
-	d.plan.Confirmed, d.plan.Electorates, d.plan.AdmitsReplicas = d.plan.Head, [][]string{voters}, true
+	d.plan.Confirmed, d.plan.Electorates = d.plan.Head, [][]string{voters}
 	return d
 }
 
 func TestOnlyVotersOfTheLatestGroupVouchForJoinedReplicas(t *testing.T) {
 	heir, fellow := voterAmong("b", 20, "a", "b", "d"), voterAmong("a", 12, "a", "b", "c")
-	assert.NoError(t, heir.planAmong(t, fellow.survivor()).Objection(), "a voter that lags")
-	assert.ErrorContains(t, heir.planAmong(t, voterAmong("c", 12, "a", "b", "c").survivor()).Objection(), "--all-named",
+	assert.NoError(t, heir.planWithoutWord(t, fellow.survivor()).Objection(), "a voter that lags")
+	assert.ErrorContains(t, heir.planWithoutWord(t, voterAmong("c", 12, "a", "b", "c").survivor()).Objection(), "--all-named",
 		"a voter that was replaced")
 
 	promotedSince := followerAt(30)
 	promotedSince.plan.Head.Epoch.Number = 25
-	assert.True(t, heir.planAmong(t, fellow.survivor(), promotedSince.survivor()).MayMissJoined, "a later epoch exists")
+	assert.True(t, heir.planWithoutWord(t, fellow.survivor(), promotedSince.survivor()).MayMissJoined, "a later epoch exists")
 
 	fellow.plan.Log.Group.ID++
-	assert.True(t, heir.planAmong(t, fellow.survivor()).MayMissJoined, "a namesake from another group")
+	assert.True(t, heir.planWithoutWord(t, fellow.survivor()).MayMissJoined, "a namesake from another group")
+}
+
+func TestWithoutHalfOfTheVotersEveryPromotionNeedsTheOperatorsWord(t *testing.T) {
+	backup := followerAt(11)
+	backup.plan.Restored = true
+	for name, heir := range map[string]described{
+		"a follower": followerAt(11), "a backup on trial": backup, "one voter of three": voterAmong("a", 11, "a", "b", "c"),
+	} {
+		assert.ErrorContains(t, heir.planWithoutWord(t).Objection(), "add --all-named", name)
+	}
+	assert.NoError(t, voterAmong("a", 11, "a").planWithoutWord(t).Objection(), "the only voter")
 }
 
 // Each history commits writes and single changes of the membership, each on a bare majority.

@@ -113,12 +113,6 @@ func Read(refs reflog.Refs) (Record, error) {
 	return r, nil
 }
 
-// JoinedAt is the position of the entry that set Record.Joined, or zero.
-func JoinedAt(refs reflog.Refs) (reflog.Position, error) {
-	state, err := refs.Ref(reflog.Ref{Database: reflog.ClusterDatabase, Name: fact(joinedFact, "replicas")})
-	return state.Incarnation, err
-}
-
 // Records remembers the record that was last read. It is safe for concurrent use.
 type Records struct{ last atomic.Pointer[versioned] }
 

@@ -56,8 +56,6 @@ type Plan struct {
 	// Followers has those of the others that are in its roster, with their HTTP addresses where it knows them. Only a
 	// voter has one.
 	Followers map[string]string `json:"followers,omitempty"`
-	// AdmitsReplicas is set if replicas may have joined by tokens. Only a voter's roster names those, and it may be old.
-	AdmitsReplicas bool `json:"admits_replicas,omitempty"`
 	// Restored is set for a backup, which is meant to give up what came later.
 	Restored bool `json:"restored,omitempty"`
 	// ShutsOutAll is set for a backup that cannot know who was forgotten. All earlier tokens end, and so do all names
@@ -300,7 +298,7 @@ func (plan *Plan) judge(opts Options, m *machine.Machine) (err error) {
 	if noLog != nil || plan.tail.Damage != nil || isRestored {
 		plan.Electorates = nil
 	}
-	plan.Restored, plan.AdmitsReplicas = isRestored, m.State().Decided.AdmitsReplicas()
+	plan.Restored = isRestored
 	plan.ShutsOutAll = (isRestored || !opts.IsPrimary && opts.NotUpgraded) && plan.Head.Position > 0 && lacksDecisions(m)
 	plan.MayBeOldBackup = plan.ShutsOutAll && !isRestored
 	if st.HasGap() {
