@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -185,19 +186,24 @@ func (n *Node) withOptions(
 	options.Fetch = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
 		lease, err := exchange.Salvage(ctx, request.Sources, roots, atHand)
 		lease.Release()
-		if transfer.IsOwnFault(err) {
-			return err
+		if ctx.Err() != nil || transfer.IsOwnFault(err) {
+			return cmp.Or(ctx.Err(), err)
 		}
-		return ctx.Err()
+		if outage := transfer.OutageBehind(err); outage != nil && len(request.Sources) > 0 {
+			return promotion.Omitted{Reason: outage}
+		}
+		return nil
 	}
 	options.FetchOld = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
 		err := exchange.WithinRoomForHistory(ctx, func(ctx context.Context) error { return options.Fetch(ctx, roots, atHand) })
 		if errors.Is(err, transfer.ErrNoRoomForHistory) || errors.Is(err, syscall.ENOSPC) {
-			return ctx.Err()
+			return promotion.Omitted{Reason: fmt.Errorf("its disk has too little room: %w", err)}
 		}
 		return err
 	}
-	options.FetchLog = func(ctx context.Context, floor reflog.Position) { exchange.SalvageLog(ctx, request.Sources, floor) }
+	options.FetchLog = func(ctx context.Context, floor reflog.Position) error {
+		return exchange.SalvageLog(ctx, request.Sources, floor)
+	}
 	return use(options)
 }
 

@@ -100,6 +100,13 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	if p.LacksHistory {
 		fmt.Fprintf(w, "%s lacks some of the history. It will copy what other relays have, and undo cannot reach the rest.\n", p.Name)
 	}
+	if p.LogObstacle != "" {
+		fmt.Fprintf(w, "LOST: old entries that another node may have, since they could not be copied (%s).\n", plain(p.LogObstacle))
+	}
+	if p.Omitted > 0 {
+		fmt.Fprintf(w, "LOST: %d commits that another node may have, since they could not be copied (%s).\n",
+			p.Omitted, plain(p.OmittedFor))
+	}
 	if p.Damage != "" {
 		fmt.Fprintf(w, "LOST: maybe confirmed writes, since %s.\n", plain(p.Damage))
 	}

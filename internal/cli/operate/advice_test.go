@@ -155,3 +155,12 @@ func TestARelayThatLacksHistoryIsNotPromotedOverAVoterThatHasIt(t *testing.T) {
 	other.role = status.Relay
 	assert.NoError(t, relay.planAmong(t, other).Objection(), "it copies from a relay later")
 }
+
+func TestWhatCouldNotBeCopiedIsAnObjection(t *testing.T) {
+	heir := followerAt(11)
+	heir.plan.ShortLog, heir.plan.LogObstacle = 5, "it is silent"
+	assert.ErrorContains(t, heir.planAmong(t).Objection(), "it is silent")
+	heir = followerAt(11)
+	heir.plan.Omitted, heir.plan.OmittedFor = 3, "no room"
+	assert.ErrorContains(t, heir.planAmong(t).Objection(), "3 commits that another node may have (no room)")
+}

@@ -54,8 +54,11 @@ type Promotion struct {
 	Dropped []string `json:"dropped"`
 	// LostRefs are moved back or deleted, because no node that answered could give their commits.
 	LostRefs []promotion.LostRef `json:"lost_refs"`
-	// LacksHistory is that of promotion.Plan.
-	LacksHistory bool `json:"lacks_history,omitempty"`
+	// LacksHistory, LogObstacle, Omitted and OmittedFor are those of promotion.Plan.
+	LacksHistory bool   `json:"lacks_history,omitempty"`
+	LogObstacle  string `json:"log_obstacle,omitempty"`
+	Omitted      int    `json:"omitted,omitempty"`
+	OmittedFor   string `json:"omitted_for,omitempty"`
 	// Damage says why writes may be missing from the node's Raft log, or from its store.
 	Damage string `json:"damage,omitempty"`
 	// SetAside is the path of the data that the node had before it found damage.
@@ -79,9 +82,8 @@ type Promotion struct {
 	// mayBeOldBackup is that of promotion.Plan. An operator who takes the node for a survivor does not expect ShutsOutAll.
 	mayBeOldBackup bool
 	isRestore      bool
-	// shortLog and logIsComing are those of promotion.Plan.
-	shortLog    reflog.Position
-	logIsComing bool
+	// shortLog is that of promotion.Plan.
+	shortLog reflog.Position
 	// flaw is that of the node's own data.
 	flaw    error
 	self    Survivor
@@ -100,8 +102,8 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
 		LostRefs: append([]promotion.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
-		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored, shortLog: self.ShortLog, logIsComing: self.LogIsComing,
-		LacksHistory: self.LacksHistory,
+		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored, shortLog: self.ShortLog,
+		LacksHistory: self.LacksHistory, LogObstacle: self.LogObstacle, Omitted: self.Omitted, OmittedFor: self.OmittedFor,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Plan)
@@ -228,7 +230,7 @@ func sourcesAmong(survivors []Survivor) []string {
 	var all, some, nothing []string
 	for _, s := range survivors {
 		switch {
-		case s.peer == "":
+		case s.peer == "", s.Position == 0 && s.Whole == 0: // an empty node may fail to say that it has nothing
 		case !s.Lacking:
 			all = append(all, s.peer)
 		case s.keeps.Partial && len(s.keeps.Patterns) == 0:
@@ -286,13 +288,17 @@ func (p Promotion) Objection() error {
 			}
 		}
 	}
-	if p.logIsComing {
-		return fmt.Errorf("%s has yet to copy the log before position %d, which no relay in touch has in full; "+
-			"run this again to go on, or promote another node, or use --force", p.Name, p.shortLog)
+	if p.LogObstacle != "" {
+		return fmt.Errorf("%s has yet to copy the log before position %d, which no relay in touch has in full (%s); "+
+			"run this again to go on, or promote another node, or use --force", p.Name, p.shortLog, p.LogObstacle)
+	}
+	if p.Omitted > 0 {
+		return fmt.Errorf("%s could not copy %d commits that another node may have (%s); correct that and run this again, "+
+			"or promote another node, or use --force to give them up", p.Name, p.Omitted, p.OmittedFor)
 	}
 	for _, s := range p.Survivors {
 		if p.LacksHistory && s.role == status.Primary && s.Whole > 0 { // a former voter is emptied, and never asked for it
-			return fmt.Errorf("%s lacks some of the history, which %s may have; promote that or another relay, or use --force",
+			return fmt.Errorf("%s lacks some of the history, which %s may have; promote that or a relay that has it, or use --force",
 				p.Name, s.Name)
 		}
 		if s.role == status.Relay && s.Position < p.shortLog && (s.Position > 0 || s.Error != "") {

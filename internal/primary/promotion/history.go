@@ -2,6 +2,7 @@ package promotion
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -61,24 +62,32 @@ func (plan *Plan) fillLog(ctx context.Context, opts Options) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	var obstacle error
 	if st.Oldest() > floor && !st.KeepsHistory() && opts.FetchLog != nil {
-		opts.FetchLog(ctx, floor)
+		obstacle = opts.FetchLog(ctx, floor)
 	}
 	if st.Oldest() > floor && !isOnRelays() {
-		plan.ShortLog, plan.LogIsComing = st.Oldest(), ctx.Err() != nil
+		if plan.ShortLog = st.Oldest(); obstacle != nil {
+			plan.LogObstacle = obstacle.Error()
+		}
 	}
 }
 
 // spareLogPatience is for a log that the node could copy from a relay later. Having it now spares the other relays a resync.
 const spareLogPatience = 3 * time.Second
 
-// lacksHistory is Plan.LacksHistory. A replica is known to keep none, and no backup has more to copy.
+// lacksHistory is Plan.LacksHistory. No backup has more to copy.
 func lacksHistory(opts Options) (bool, error) {
 	st := opts.Store
-	if opts.IsPrimary || st.IsSeed() || !st.KeepsHistory() {
+	if opts.IsPrimary || st.IsSeed() {
 		return false, nil
 	}
-	if noted, isNoted := st.NotedFloor(); isNoted && st.Oldest() > max(noted, opts.Floor) {
+	noted, isNoted := st.NotedFloor()
+	floor := max(noted, opts.Floor)
+	if !st.KeepsHistory() {
+		return floor < st.Head().Position && (opts.OnRelays.Last == 0 || opts.OnRelays.After > floor), nil
+	}
+	if isNoted && st.Oldest() > floor {
 		return true, nil
 	}
 	lacked, err := st.LackedOfGivenUp(newFloor(opts))
@@ -88,13 +97,15 @@ func lacksHistory(opts Options) (bool, error) {
 // bridgePatience bounds how long a promotion is put off for the sake of old commits.
 const bridgePatience = 30 * time.Second
 
+var errOutOfTime = errors.New("the time for copying old commits ran out")
+
 // mostGivenUp keeps the new epoch's first entry within some megabytes. The log before those commits is copied from the relays.
 const mostGivenUp = 1 << 18
 
 // collectedCommits returns the targets in a replica's log that it lacks, for the new epoch to give up. It can then keep that
 // log, and serve a relay that lags, which would otherwise be resynced and lose its history. Whoever has such a commit keeps it,
 // and the others reclaim it later. Those that came too late for every relay in touch are first asked of the replicas.
-func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ error) {
+func collectedCommits(ctx context.Context, opts Options, omitted omissions) (gone []chunk.Addr, _ error) {
 	if opts.Store.KeepsHistory() {
 		return nil, nil
 	}
@@ -108,7 +119,11 @@ func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ e
 				}
 				tried[target] = true
 				buildsOnGone := target == c.New && c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old)
-				if isOnNoRelay && !buildsOnGone && opts.FetchOld != nil && time.Since(began) < bridgePatience {
+				switch {
+				case !isOnNoRelay || buildsOnGone || opts.FetchOld == nil:
+				case time.Since(began) >= bridgePatience:
+					omitted[target] = errOutOfTime
+				default:
 					if err := opts.FetchOld(ctx, []chunk.Addr{target}, nil); err != nil {
 						return nil, err
 					}

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
-	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/command"
@@ -45,9 +44,14 @@ type Plan struct {
 	// ShortLog, unless it is zero, is the start of a log that a new follower has yet to fill in. A relay that is behind it
 	// would be resynced, and so lose its history.
 	ShortLog reflog.Position `json:"short_log,omitempty"`
-	// LogIsComing says that the time for filling in a ShortLog ran out. The next plan goes on with it.
-	LogIsComing bool `json:"log_is_coming,omitempty"`
+	// LogObstacle says what kept the survivors from filling in a ShortLog, if one may have more. The next plan goes on with it.
+	LogObstacle string `json:"log_obstacle,omitempty"`
+	// Omitted counts the commits that a survivor may have, and that are given up for lack of room, time or an answer.
+	// OmittedFor is the reason for one of them. The next plan tries again.
+	Omitted    int    `json:"omitted,omitempty"`
+	OmittedFor string `json:"omitted_for,omitempty"`
 	// LacksHistory says that a relay lacks some of the log above the floor, or commits that an earlier promotion gave up.
+	// For a replica it says that no relay in touch has all of the history.
 	LacksHistory bool `json:"lacks_history,omitempty"`
 	// Damage says why writes may be missing from the Raft log, or from the store.
 	Damage string `json:"damage,omitempty"`
@@ -99,10 +103,11 @@ type Options struct {
 	Admit []string
 	// Fetch, unless it is nil, is asked for what the node shows and lacks.
 	Fetch Fetch
-	// FetchOld is set with it, and is for commits that no ref needs. It passes over those for which there is too little room.
+	// FetchOld is set with it, and is for commits that no ref needs. Those for which there is too little room are Omitted.
 	FetchOld Fetch
 	// FetchLog, unless it is nil, extends the log back towards a floor, as far as other nodes give it before ctx ends.
-	FetchLog func(ctx context.Context, floor reflog.Position)
+	// It fails if one of them may have more.
+	FetchLog func(ctx context.Context, floor reflog.Position) error
 	// Shown has the last entries of other nodes.
 	Shown []reflog.Mark
 	// OnRelays is what the relays that answered have of the history, between them.
@@ -160,17 +165,7 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 	}
 	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.Checkpoint().Members))
 	plan.Electorates = electorates(m.Checkpoint(), plan.tail)
-	if opts.Fetch != nil {
-		err = gather(ctx, opts, plan.tail)
-	}
-	if err == nil {
-		plan.fillLog(ctx, opts)
-		plan.collected, err = collectedCommits(ctx, opts)
-	}
-	if err == nil {
-		plan.LacksHistory, err = lacksHistory(opts)
-	}
-	if err != nil {
+	if err := plan.fetchLacking(ctx, opts); err != nil {
 		return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
 	}
 	if plan.tail.HasWrites() {
@@ -186,9 +181,29 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 	return plan, err
 }
 
+// fetchLacking copies what the survivors give, and says in the plan what it had to do without.
+func (plan *Plan) fetchLacking(ctx context.Context, opts Options) (err error) {
+	omitted := omissions{}
+	opts.Fetch, opts.FetchOld = omitted.noting(opts.Fetch), omitted.noting(opts.FetchOld)
+	if opts.Fetch != nil {
+		if err := gather(ctx, opts, plan.tail, omitted); err != nil {
+			return err
+		}
+	}
+	plan.fillLog(ctx, opts)
+	if plan.collected, err = collectedCommits(ctx, opts, omitted); err != nil {
+		return err
+	}
+	if plan.Omitted, plan.OmittedFor, err = omitted.count(opts); err != nil {
+		return err
+	}
+	plan.LacksHistory, err = lacksHistory(opts)
+	return cmp.Or(err, ctx.Err())
+}
+
 // gather fetches the chunks that the store's entries lack, and those of the writes that are still in the Raft log.
-func gather(ctx context.Context, opts Options, t machine.Tail) error {
-	s := &salvage{store: opts.Store, format: opts.Format}
+func gather(ctx context.Context, opts Options, t machine.Tail, omitted omissions) error {
+	s := &salvage{store: opts.Store, format: opts.Format, omitted: omitted}
 	if opts.Store.HasGap() {
 		if err := s.fill(ctx, opts.Fetch, opts.FetchOld); err != nil {
 			return err
@@ -206,10 +221,7 @@ func gather(ctx context.Context, opts Options, t machine.Tail) error {
 		if !slices.ContainsFunc(w.Targets(), s.lacks) || len(w.Updates) == 1 && buildsOnLost(w.Updates[0]) {
 			continue // whoever had its commit would have given the ancestor
 		}
-		view := opts.Store.View()
-		contents, _ := bundle.Unpack(ctx, opts.Format, view, w.Bundle) // it fails if its bases are lost too
-		view.Release()
-		if err := opts.Fetch(ctx, w.Targets(), contents.Chunks); err != nil {
+		if err := s.fetchWith(ctx, opts.Fetch, w.Targets(), w.Bundle); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // promotion keeps the log, fetches what any survivor can give, and moves only the incomplete refs back.
 
 // Fetch makes all that roots reach present, from the chunks at hand and from other nodes. It does nothing if no node
-// can give them, and fails only for a reason of this node's own.
+// has them, and returns Omitted if one may. Any other failure is this node's own.
 type Fetch func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error
 
 // LostRef is a ref whose commit no survivor could give.
@@ -37,6 +37,8 @@ type LostRef struct {
 type salvage struct {
 	store  *store.Store
 	format chunk.Format
+	// omitted is needed only to fetch.
+	omitted omissions
 	// failure is the first error in reading the store.
 	failure error
 }
@@ -106,10 +108,7 @@ func (s *salvage) fill(ctx context.Context, fetch, fetchOld Fetch) error {
 			return nil
 		}
 		tried[target] = true
-		view := s.store.View()
-		defer view.Release()
-		contents, _ := bundle.Unpack(ctx, s.format, view, carried) // it fails if its bases are lost too
-		return fetch(ctx, []chunk.Addr{target}, contents.Chunks)
+		return s.fetchWith(ctx, fetch, []chunk.Addr{target}, carried)
 	}
 	for record := range s.records() {
 		for _, c := range record.Entry.Changes {
@@ -130,6 +129,19 @@ func (s *salvage) fill(ctx context.Context, fetch, fetchOld Fetch) error {
 		}
 	}
 	return s.failure
+}
+
+// fetchWith begins a fetch with the chunks that a bundle carries. Its bases may be lost too. If it is unreadable for
+// another reason, it may be the only copy.
+func (s *salvage) fetchWith(ctx context.Context, fetch Fetch, roots []chunk.Addr, carried []byte) error {
+	view := s.store.View()
+	defer view.Release()
+	contents, unreadable := bundle.Unpack(ctx, s.format, view, carried)
+	err := fetch(ctx, roots, contents.Chunks)
+	if unreadable != nil && !chunk.IsMissing(unreadable) {
+		s.omitted.note(roots, unreadable)
+	}
+	return err
 }
 
 // loss says what the new epoch's first entry must give up, for the log and for the operator.

@@ -100,16 +100,31 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 }
 
 // SalvageLog is Backfill from any of some nodes, until ctx ends or none gives more. They take turns, so that a slow one
-// cannot keep it from a quick one.
-func (x *Exchange) SalvageLog(ctx context.Context, addresses []string, floor reflog.Position) {
+// cannot keep it from a quick one. It returns nil only if the log reaches floor, or every node has given all that it has.
+func (x *Exchange) SalvageLog(ctx context.Context, addresses []string, floor reflog.Position) error {
 	x.HurryBackfill()
-	for queue := slices.Clone(addresses); len(queue) > 0 && x.store.Oldest() > floor && ctx.Err() == nil; queue = queue[1:] {
-		turn, cancel := context.WithTimeout(ctx, salvageTurn)
+	for {
 		before := x.store.Oldest()
-		if err := x.Backfill(turn, queue[0], floor); err != nil && x.store.Oldest() < before {
-			queue = append(queue, queue[0])
+		var unfinished []string
+		var failure error
+		for _, address := range addresses {
+			if x.store.Oldest() <= floor {
+				break
+			}
+			turn, cancel := context.WithTimeout(ctx, salvageTurn)
+			if err := x.Backfill(turn, address, floor); err != nil {
+				unfinished = append(unfinished, address)
+				failure = cmp.Or(failure, fmt.Errorf("from %s: %w", address, cmp.Or(turn.Err(), err)))
+			}
+			cancel()
 		}
-		cancel()
+		if x.store.Oldest() <= floor {
+			return nil
+		}
+		if failure == nil || x.store.Oldest() == before || ctx.Err() != nil {
+			return failure
+		}
+		addresses = unfinished
 	}
 }
 

@@ -209,10 +209,10 @@ func TestASalvageOfTheLogKeepsWhatCameInTimeAndTheNextGoesOn(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	replica.SalvageLog(ctx, []string{slow.Addr()}, 0)
+	require.ErrorIs(t, replica.SalvageLog(ctx, []string{slow.Addr()}, 0), context.DeadlineExceeded)
 	require.NotZero(t, p.to.Oldest())
 	require.Less(t, p.to.Oldest(), p.to.Head().Position)
-	replica.SalvageLog(t.Context(), []string{p.address}, 0)
+	require.NoError(t, replica.SalvageLog(t.Context(), []string{p.address}, 0))
 	require.Zero(t, p.to.Oldest())
 }
 
@@ -227,7 +227,8 @@ func TestALogThatIsSalvagedFromARelayKnowsSinceWhenItIsComplete(t *testing.T) {
 	require.NoError(t, err)
 	p.resync(t, tip.Root)
 	relay := serve(t, p.cluster.Node(t, "relay", status.Relay), p.from)
-	newExchange(t, p.cluster.Node(t, "replica", status.Replica), p.to, chunktest.Format{}).SalvageLog(t.Context(), []string{relay}, 1)
+	replica := newExchange(t, p.cluster.Node(t, "replica", status.Replica), p.to, chunktest.Format{})
+	require.NoError(t, replica.SalvageLog(t.Context(), []string{relay}, 1))
 	source, salvaged := p.from.View(), p.to.View()
 	defer source.Release()
 	defer salvaged.Release()

@@ -72,8 +72,8 @@ func (l *load) run(ctx context.Context) error {
 	if err := l.takeNearby(); err != nil {
 		return err
 	}
-	failure, answered := errOutage, false
-	var stalled error
+	var failure, stalled error
+	answered := false
 	for _, address := range l.stalls.putLast(l.from(), l.urgency.service()) {
 		if !slices.Contains(l.taken, false) {
 			break
@@ -92,11 +92,22 @@ func (l *load) run(ctx context.Context) error {
 	switch first := slices.Index(l.taken, false); {
 	case first < 0:
 		return nil
-	case stalled == nil && answered:
+	case stalled != nil || !answered:
+		return cmp.Or(stalled, failure, errOutage)
+	case failure != nil:
+		return unheardError{chunk.Missing(l.addrs[first]), failure}
+	default:
 		return chunk.Missing(l.addrs[first])
 	}
-	return cmp.Or(stalled, failure)
 }
+
+// unheardError is the *chunk.MissingError of a load for which one source did not answer, and so may have the chunk.
+type unheardError struct {
+	error
+	outage error
+}
+
+func (e unheardError) Unwrap() error { return e.error }
 
 // share gets the lacking chunks from one source, and leaves to other loads those that they have already asked it for.
 func (l *load) share(ctx context.Context, address string) error {

@@ -52,6 +52,17 @@ func IsOwnFault(err error) bool {
 		!errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
+// OutageBehind returns the failure of a link or another node for which a pull may have missed what a source has, or nil.
+func OutageBehind(err error) error {
+	if unheard, found := errors.AsType[unheardError](err); found {
+		return unheard.outage
+	}
+	if IsOwnFault(err) || chunk.IsMissing(err) {
+		return nil
+	}
+	return err
+}
+
 // fetcher is an Exchange together with the nodes to fetch from.
 type fetcher struct {
 	*Exchange
