@@ -14,4 +14,4 @@ survivor, a full disk still refuses the promotion, since any old commit may be t
 
 **Test.** `TestAPromotionNeedsRoomOnlyForWhatItsRefsReach` in `internal/primary/promotion`, seen to fail.
 
-**Cost.** A node with under 2 GB spare, or half of a smaller disk, leaves those commits to the other relays.
+**Cost.** A node with under 2 GB spare, or half of a smaller disk, leaves those commits to the other relays, and [needs `--force` for that](tight-promotion-drops-deleted-commits.md).

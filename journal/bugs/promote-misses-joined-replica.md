@@ -17,7 +17,7 @@ all such replicas. It needs no such word if half of the voters gave their Raft l
 The first idea was to trust any voter's roster. But a voter that lagged has an old one. Letting relays
 keep the roster has that fault too. A flag of its own, and not `--force`, keeps the other objections in place.
 
-A node that stopped before the first token was made has no sign of any. If no other node answers, the plan says that what is lost is unknown.
+A node that stopped before the first token was made has no sign of any, and nor may a backup. So `promote` [now asks those too](forced-token-hides-joined-replicas.md).
 
 **Test.** `TestAPromotionIsRefusedWhileAJoinedReplicaThatNobodyListsMayHaveMore` in `test/operations`, for a relay and for a voter, seen to
 fail without the fix.

@@ -11,13 +11,11 @@ returned.
 **Cause.** `promote` asks for joined replicas only if the node's log shows a token. Such a follower's data is the same
 as in a cluster without any.
 
-**Fix.** Before its first token the cluster records that replicas may join, and waits until every node that could be
-promoted has saved that. If one is out of touch, `token` fails and names it. An admin's word to go on
-[would leave the risk](forced-token-hides-joined-replicas.md).
+**Fix.** `promote` [asks whatever the data shows](forced-token-hides-joined-replicas.md), unless half of the voters give their Raft logs.
 
-**Test.** `TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted` in `test/operations`.
+**Test.** `TestANodeThatMissedTheFirstTokenIsPromotedOnlyOnTheOperatorsWord` in `test/operations`.
 
-**Cost.** The first token takes a second or two, and needs all nodes.
+**Cost.** One more flag in clusters that have never had a token.
 
-**Tried and failed.** Asking at every promotion, or at that of every follower which was stopped early, would put the
-question to clusters that have never had a token, in an emergency.
+**Tried and failed.** To spare them that, the first token waited until every node that could be promoted had saved that replicas may join. It took a
+second or two, failed while any such node was down, and missed a node that had been forgotten.

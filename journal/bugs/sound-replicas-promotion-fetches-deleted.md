@@ -11,7 +11,7 @@ in its promotion, and then refused every write. With more imports, `promote` fai
 **Cause.** The commits that no relay in touch has were fetched without [the bound on the room for history,](promoted-replica-fills-its-disk.md)
 and a full disk was fatal.
 
-**Fix.** A promotion fetches commits that no ref needs within that bound, and gives up the rest.
+**Fix.** A promotion fetches commits that no ref needs within that bound, and gives up the rest, [if it is forced](tight-promotion-drops-deleted-commits.md).
 
 **Test.** `TestAPromotionNeedsRoomOnlyForWhatItsRefsReach` in `internal/primary/promotion`, seen to fail. It has no real disk. The finder's case
 passes with 7 and with 10 imports.

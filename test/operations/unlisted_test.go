@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 func TestANodeThatMissedTheFirstTokenIsPromotedOnlyOnTheOperatorsWord(t *testing.T) {
@@ -152,4 +153,17 @@ func TestThePromotionOfANodeThatWasForgottenBeforeTheFirstTokenAsksForJoinedRepl
 	promote := []string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}
 	assert.Contains(t, exits(t, 1, promote...), "add --all-named")
 	assert.Contains(t, exits(t, 1, append(promote, "--survivor", replica.HTTP, "--all-named")...), replica.Name+" has more")
+}
+
+func TestABareOrderDoesNotPromoteABackup(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	backup := backUp(t, primary)
+	require.NoError(t, errors.Join(primary.Wipe(), os.CopyFS(primary.Data, os.DirFS(backup)), primary.Start()))
+	eventually(t, func(c *assert.CollectT) { statusOf(c, primary) })
+
+	_, err := httpapi.Operate[httpapi.PromoteRequest](t.Context(), primary.Client, "/v1/promote",
+		httpapi.PromoteRequest{AboveEpoch: new(uint64(0))}, nil)
+	require.ErrorContains(t, err, "no other node was asked")
 }
