@@ -54,7 +54,7 @@ func NewClient(address string, login Login) (*Client, error) {
 	if login.Dial != nil {
 		transport.DialContext = login.Dial
 	}
-	c := &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}, patience: maxWait + 15*time.Second}
+	c := clientOver(transport, address, login)
 	if host, _, _ := net.SplitHostPort(address); login.Authority == "" && config.IsLoopback(host) {
 		c.base = "http://" + address
 		return c, nil
@@ -72,6 +72,10 @@ func NewClient(address string, login Login) (*Client, error) {
 	}
 	transport.TLSClientConfig = c.TLS()
 	return c, nil
+}
+
+func clientOver(transport *http.Transport, address string, login Login) *Client {
+	return &Client{base: "https://" + address, login: login, http: &http.Client{Transport: transport}, patience: maxWait + 15*time.Second}
 }
 
 // TLS is how the client secures its connections, or nil if it does not.

@@ -124,7 +124,7 @@ func (t Token) Join(ctx context.Context, primary string, request JoinRequest) (A
 	}
 	secure := &tls.Config{MinVersion: tls.VersionTLS13, ServerName: peer.PrimaryHost, RootCAs: x509.NewCertPool()}
 	secure.RootCAs.AddCert(authority)
-	c := &Client{base: "https://" + primary, http: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
+	c := clientOver(&http.Transport{TLSClientConfig: secure}, primary, Login{})
 	defer c.Close()
 	request.Token = t.text()
 	return decode[Admission](post(ctx, c, "/v1/join", request))
