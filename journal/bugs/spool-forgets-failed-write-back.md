@@ -6,7 +6,7 @@
 **Found by** an independent, model-run reading, at 62e3f35c.
 
 **How it showed.** In a test on a disk that fails as Linux does. A write-back of a shipment's pack failed, and saving the stage then succeeded. A later stage resumed from it and was
-admitted, so after a power loss a backup that had been reported as made lacked chunks.
+admitted, so after a power loss chunks of a durable commit failed their checksums.
 
 **Cause.** A write-back takes the file's error, which Linux reports only once. The put that got it failed, but nothing remembered it for the sync.
 
