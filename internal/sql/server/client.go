@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
@@ -53,6 +54,8 @@ type client struct {
 	unwatch func()
 	// failedListing is why a dump tool has got no list of tables.
 	failedListing error
+	// wasRefusedAsStale is for ping.
+	wasRefusedAsStale bool
 }
 
 func newClient(server *Server, socket *socket, id uint32) *client {
@@ -101,6 +104,7 @@ func (c *client) serve() {
 		}
 		if err != nil {
 			c.server.failed.Add(1)
+			c.wasRefusedAsStale = c.wasRefusedAsStale || errors.Is(err, repo.ErrStale)
 			c.writeError(err)
 		}
 		if c.socket.counters.prepared.Store(int64(len(c.prepared.byID))); c.leaving {
@@ -158,7 +162,7 @@ func (c *client) obey(p wire.Parser) error {
 		c.socket.counters.add(comClose, 1)
 		c.prepared.close(p.Uint32())
 	case mysql.ComPing:
-		return c.acknowledge(c.session.CheckAccess())
+		return c.acknowledge(c.ping())
 	case comStatistics:
 		if err := c.session.CheckAccess(); err != nil {
 			return err
