@@ -31,3 +31,6 @@ A socket takes megabytes at once, and a slow link that drains those would look s
 **Cost.** An object that stalls three times at one offset fails `seed`, which used to send it again. A command that gives up leaves the parts of
 its last upload, as one that is killed does, and a `credential_process` that hangs is left running. The node still wants each 16 MiB part passed on
 within ten minutes, which takes 28 kB/s.
+
+**Tried, and failed.** The node's client first got its patience in `NewClient`. `join` makes its client otherwise, had none, and so failed at once. Both now
+share a constructor.
