@@ -35,6 +35,11 @@ func TestAValueInALostColumnClashesIfAnyWasGained(t *testing.T) {
 	}.checkByEachRoute(t, server, pairs...)
 }
 
+func TestANewRowLosesNoValueToTheRevertOfARebuildWithAnotherName(t *testing.T) {
+	forked{one: steps("CALL dolt_revert('before..HEAD')"), other: steps(newPair), clash: "'--column=t.c=b'"}.check(t, compattest.Ours(t),
+		slices.Concat(pairs, steps("CALL dolt_tag('before')"), reloaded("id INT PRIMARY KEY, a INT, c INT", "(1, 10, 20), (2, 30, 40)"))...)
+}
+
 func TestAValueClashesInAColumnThatAnInexactCopyReplaced(t *testing.T) {
 	server := compattest.Ours(t)
 	scaled := slices.Replace(rebuilt("b"), 1, 2, "UPDATE t SET tmp = b * 100")

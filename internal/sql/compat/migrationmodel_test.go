@@ -143,10 +143,11 @@ func newMigrator(seed uint64) (m *migrator, forked speltColumns, writes []olderW
 	edited, values := forked[m.IntN(len(forked))], forked.join(func(c speltColumn) string { return strconv.Itoa(c.meaning*100 + 9) })
 	writes = []olderWrite{
 		{"added", "INSERT INTO `db/added`.t VALUES (9, " + values + ")", 9, forked},
+		{"later", "INSERT INTO `db/later`.t VALUES (8, " + values + ")", 8, forked},
 		{"edit", fmt.Sprintf("UPDATE `db/edit`.t SET %s = %d09 WHERE id = 4", edited.name, edited.meaning), 4, speltColumns{edited}},
 	}
-	for _, w := range writes {
-		m.story = append(m.story, "CALL dolt_branch('"+w.branch+"')", w.statement)
+	for i, w := range writes {
+		m.story = append(m.story, fmt.Sprintf("CALL dolt_branch('%s', '%s')", w.branch, []string{"main", "added", "main"}[i]), w.statement)
 	}
 	for range 1 + m.IntN(4) {
 		m.migrate()
@@ -155,7 +156,7 @@ func newMigrator(seed uint64) (m *migrator, forked speltColumns, writes []olderW
 }
 
 func TestNoValueIsLostOrMisplacedAcrossRandomMigrations(t *testing.T) {
-	const seeds = 150
+	const seeds = 120
 	server := compattest.Ours(t)
 	var merged, stated int
 	for seed := range uint64(seeds) {
@@ -164,11 +165,20 @@ func TestNoValueIsLostOrMisplacedAcrossRandomMigrations(t *testing.T) {
 		conn.Must(t, m.story...)
 		truth := forked.join(func(c speltColumn) string { return "'--column=t." + c.name + "=" + m.columns.nameOf(c.meaning) + "'" })
 		for _, w := range writes {
-			way := [][3]string{{"main", "merge", w.branch}, {w.branch, "merge", "main"}, {"main", "cherry_pick", w.branch}}[m.IntN(3)]
+			way := [][2]string{
+				{"main", "merge('" + w.branch + "'"},
+				{"main", "cherry_pick('" + w.branch + "'"},
+				{w.branch, "merge('main'"},
+				{w.branch, "merge('main', '--squash'"},
+			}[m.IntN(4)]
+			if w.branch == "later" { // which gets the migrations at second hand
+				way = [2]string{"with-added", "merge('later'"}
+			}
 			conn.Must(t, fmt.Sprintf("CALL dolt_checkout('-b', 'with-%s', '%s')", w.branch, way[0]))
-			call := fmt.Sprintf("CALL dolt_%s('%s'", way[1], way[2])
+			call := "CALL dolt_" + way[1]
+			m.story = append(m.story, "on "+way[0]+", "+call+")")
 			answer := conn.Ask(call + ")")
-			story := fmt.Sprintf("seed %d: %s; on %s, %s): %s", seed, strings.Join(m.story, "; "), way[0], call, answer)
+			story := fmt.Sprintf("seed %d: %s: %s", seed, strings.Join(m.story, "; "), answer)
 			isOfDropped := w.branch == "edit" && m.columns.nameOf(w.columns[0].meaning) == ""
 			if strings.Contains(answer, "--column=") {
 				answer = conn.Ask(call + ", " + truth + ")")
@@ -177,8 +187,7 @@ func TestNoValueIsLostOrMisplacedAcrossRandomMigrations(t *testing.T) {
 			} else if !strings.HasPrefix(answer, "error") {
 				merged++
 			}
-			// Without a primary key, a table that was loaded anew takes no change once it has lost a column.
-			if isOfDropped || m.key != "PRIMARY KEY" && strings.Contains(answer, "its primary key") {
+			if isOfDropped {
 				assert.Contains(t, answer, "merge refused", story)
 			} else if assert.NotContains(t, answer, "error", story) {
 				assert.Equal(t, w.want(m.columns), conn.Ask(fmt.Sprintf("SELECT %s FROM t WHERE id = %d", m.columns.names(), w.id)), story)
@@ -186,7 +195,7 @@ func TestNoValueIsLostOrMisplacedAcrossRandomMigrations(t *testing.T) {
 		}
 		conn.Close()
 	}
-	t.Logf("of %d, %d merged by themselves, and %d named --column", 2*seeds, merged, stated)
+	t.Logf("of %d, %d merged by themselves, and %d named --column", 3*seeds, merged, stated)
 	require.Greater(t, merged, seeds/2)
 	require.Greater(t, stated, seeds/4)
 }

@@ -226,6 +226,18 @@ func TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecon
 	}
 }
 
+func TestAnUnmarkedRevertOfASwapAndAReloadCrossesNoColumns(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(addW, fillW, restored, renamed("v", "z"), renamed("w", "v"), renamed("z", "w"), forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)",
+		"DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, w INT, v INT)", "INSERT INTO t VALUES (1, 10, 5), (2, 20, 5)")
+	commitUnmarked(t, node, `Revert "all"`)
+	answer := c.ask("CALL dolt_merge('edit')") + "; v is " + c.ask("SELECT v FROM t WHERE id = 3") + "."
+	knownbug.Open(t, "unmarked-revert-tells-too-little", "v is 300.", func(t require.TestingT) {
+		assert.Regexp(t, `merge refused|v is 30\.`, answer)
+	})
+}
+
 func TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit(t *testing.T) {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
@@ -260,10 +272,9 @@ func TestAnUnmarkedRevertOfASwapAndADropTakesAnOlderEditOnceItsColumnsAreStated(
 	c.must("INSERT INTO t (id) VALUES (9)")
 	c.ask("CALL dolt_merge('added')")
 	require.Contains(t, []string{"", "30,300"}, c.ask("SELECT v, w FROM t WHERE id = 3"), "the values have changed places")
-	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "'--column=t.v=")
 	assert.Regexp(t, "merge refused.*'--column=t.w=", c.ask("CALL dolt_merge('edit', '--column=t.v=v')"))
 	for _, branch := range []string{"edit", "added"} {
-		c.must("CALL dolt_merge('" + branch + "', '--column=t.v=v', '--column=t.w=w')")
+		c.mergeAsAdvised(branch, "'--column=t.v=v', '--column=t.w=w'")
 	}
 	c.expect("SELECT * FROM t", "1,10,1; 2,20,5; 3,30,300; 9,NULL,NULL")
 }

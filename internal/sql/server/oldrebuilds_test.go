@@ -34,6 +34,18 @@ func TestAnEarlierReleasesRevertOfARebuildAndOfRenamesCrossesNoColumns(t *testin
 	}
 }
 
+func TestAnEarlierReleasesRevertOfARebuildAndASwapCrossesNoColumnsOfABranchInsideIt(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(slices.Concat([]string{addW, fillW, restored}, rebuildT,
+		[]string{renamed("v", "z"), renamed("w", "v"), renamed("z", "w"), forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)"})...)
+	commitUnmarked(t, node, `Revert "all"`)
+	c.must(rebuildT...)
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "exchanged the names")
+	c.must("CALL dolt_merge('edit', '--column=t.w=v', '--column=t.v=w')")
+	c.expect("SELECT v, w FROM t WHERE id = 3", "30,300")
+}
+
 func TestARevertOfAnEarlierReleasesRevertOfAReloadLosesNoValue(t *testing.T) {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()

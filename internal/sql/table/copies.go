@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -75,14 +76,19 @@ func (r *Root) holdsCopy(ctx *sql.Context, table *contents, position int, tag ui
 		return false, err
 	}
 	coder := newCoder(l, "", &r.storage)
+	was, is := &l.Columns[position], &l.Columns[other]
+	areStoredAlike := was.SQLType == is.SQLType && !was.Virtual && !is.Virtual
 	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
+		if areStoredAlike && bytes.Equal(row.At(was.Place), row.At(is.Place)) {
+			hasValue = hasValue || row.At(was.Place) != nil
+			return ctx.Err()
+		}
 		values, err := coder.Decode(ctx, row)
 		if err != nil {
 			return err
 		}
 		hasValue = hasValue || values[position] != nil
-		if copied, err := modified(ctx, values[position], &l.Columns[position], &l.Columns[other]); err != nil ||
-			!isSameValue(ctx, copied, values[other]) {
+		if copied, err := modified(ctx, values[position], was, is); err != nil || !isSameValue(ctx, copied, values[other]) {
 			return errAnotherTable
 		}
 		return ctx.Err()

@@ -288,7 +288,7 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 		}
 		unsure = byTags == recreated
 	}
-	if recreated && !shareTag(old.layout, a.table.layout) && leg.IsUnmarked && !leg.IsRevert && len(leg.Origins) == 0 &&
+	if recreated && !shareTag(old.layout, a.table.layout) && leg.IsUnmarked && len(leg.Origins) == 0 &&
 		!shareTag(a.own[0].first.layout, a.table.layout) {
 		// Only its rows can show that the commit which rebuilt it has not also given a column's name to another.
 		isCopy, err := d.start.isCopy(ctx, a.table, old, true)

@@ -31,17 +31,7 @@ func ParsePairings(texts []string) (pairings []Pairing, _ error) {
 			return nil, fmt.Errorf("--column takes TABLE.OLD=NEW, or TABLE.OLD= for a column that is gone, and not %q; "+
 				"put a name that has a dot, a backtick or = in backticks", text)
 		}
-		p := Pairing{unquoteName(names[1]), unquoteName(names[2]), unquoteName(names[3])}
-		for _, earlier := range pairings {
-			switch {
-			case !strings.EqualFold(earlier.Table, p.Table):
-			case strings.EqualFold(earlier.Old, p.Old):
-				return nil, p.errorf("%v is about the same column", earlier)
-			case p.New != "" && strings.EqualFold(earlier.New, p.New):
-				return nil, p.errorf("%v leads to the same column", earlier)
-			}
-		}
-		pairings = append(pairings, p)
+		pairings = append(pairings, Pairing{unquoteName(names[1]), unquoteName(names[2]), unquoteName(names[3])})
 	}
 	return pairings, nil
 }
@@ -195,17 +185,17 @@ func (t *trio) refuseUnpaired() error {
 		}
 		var flags []string
 		for _, source := range k.inDoubt(t.base.layout) {
-			if slices.Contains(k.stated, source) {
-				continue
+			// The guessed pairing is not offered, since that is what may cross columns.
+			offer := Pairing{t.name, t.base.layout.Columns[source].Name, "NEW"}
+			if side.layout.ColumnByName(offer.Old) >= 0 {
+				offer.New = offer.Old
 			}
-			guess := Pairing{Table: t.name, Old: t.base.layout.Columns[source].Name}
-			if at := slices.Index(k.sources, source); at >= 0 {
-				guess.New = side.layout.Columns[at].Name
+			if !slices.Contains(k.stated, source) {
+				flags = append(flags, offer.String())
 			}
-			flags = append(flags, guess.String())
 		}
 		if flags != nil {
-			return rowClash(reason + " (say what has become of each column, by " + strings.Join(flags, ", ") + " if those guesses are right)")
+			return rowClash(reason + " (say what each column is called now, if it lives on, as in " + strings.Join(flags, ", ") + ")")
 		}
 	}
 	return nil
