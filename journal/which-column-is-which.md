@@ -39,6 +39,23 @@ A checker that gives every `ADD COLUMN` an identity of its own differed in 9 of 
 manual. In five, both sides added a column of one name, which is one column. In four, `--theirs` settled a clash over a column that was
 dropped and added again, by taking that side's whole row or its absence.
 
+## Corner cases
+
+[One last rule](the-last-rule-of-merges.md) follows all of these.
+
+- Three kinds of column count as a dropped one: a copy that was added before the drop and renamed after it, one that shared a name with it and had all its
+  values when it was dropped, and one that `dolt_revert` brought back. A table clashes if a copy of the second kind was dropped in its turn.
+- Any other namesake takes no edit, and no new row's value but its default.
+- If both sides added a column of one name, it is one new column, whatever they added and dropped before.
+- In an added column, any value but the default with which it was added is an edit.
+- A table that took a name with an exact copy of the rows, or got one by its first write, counts as the old one.
+- If one side set a table aside and began an empty one, `--ours` or `--theirs` settles the rows in the new table. The other side may not change its schema.
+- One commit of Dolt's that drops and adds a column, or a table, has the bytes of plain writes. So a value clashes if such a commit left nothing but defaults
+  in its column, and only the side with a new row can win that. A table counts as replaced if one deleted a row and changed all the others.
+- A value clashes too if Dolt or an earlier release reverted a drop of a column that was dropped twice, unless that restored the later one's values.
+- The lines in messages begin `Dropped and added again:`, `Perhaps dropped and added again:`, `Carried over:`, `Copied inexactly:`, `Brought back:`,
+  `First default:` or `Reverts:`.
+
 ## What is left
 
 One commit of Dolt's, or a squash by an earlier release, may stand for steps that nobody wrote down. It is read as the plainest change with

@@ -10,7 +10,7 @@ That was 148 of 1,304 such merges.
 
 **Cause.** `roundedAmong` converts the value back and compares bytes, so another spelling counts as rounding.
 
-**Fix.** None was tried. It needs a test of equal meaning for each pair of types. Undoing the other fix would lose edits again.
+**Fix.** None was tried. It needs a test of equal meaning for each pair of types. Undoing the other fix would lose edits again. `--column` does not help, since no pairing is in doubt.
 
 **Test.** The expected failure `TestADeleteMergesAfterBothSidesGaveValuesAnotherSpelling` in `internal/sql/server`.
 

@@ -1,7 +1,7 @@
 # A merged new row loses its value if a column of only NULLs was replaced by a copy, and renamed
 
 - **Grade:** 1
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes of merges, at 67d19667. 49fb151c has it too.
 
@@ -12,8 +12,8 @@ histories with many copies.
 **Cause.** By reading: a column of only NULLs never counts as copied, so this looks like a plain drop. The rule that refuses a dropped
 column's namesake compares only the first name with the last.
 
-**Fix.** None was tried. That rule could compare all the names that both columns have had.
+**Fix.** By [the last rule of merges](../the-last-rule-of-merges.md), a value in a lost column clashes if any column was gained. `--column` carries it over.
 
-**Test.** The expected failure `TestANewRowKeepsItsValueInAColumnOfNullsThatWasCopiedAndRenamed` in `internal/sql/server`.
+**Test.** `TestANewRowKeepsItsValueInAColumnOfNullsThatWasCopiedAndRenamed` in `internal/sql/server`, which was an expected failure.
 
-**Cost.** None, since there is no fix.
+**Cost.** After an `ADD` and an unrelated `DROP`, a new row with a value in the dropped column clashes too.

@@ -15,9 +15,10 @@
 | Dolt reverted that commit on top of one that was made here | open |
 | An earlier release reverted, as one range, a drop, an addition, and a write or the table's drop | open |
 | An earlier release squashed that commit of Dolt's with a later value, or amended it | open |
+| An earlier release reverted, as one range, an exchange of two names and a reload. A branch from between the two has those columns crossed, in 1 of 5,000 random merges | open |
 
-A new row can also lose its value in a renamed column that such a revert has restored. That is mended if its range ends in a revert. It is open if the earlier
-release amended the revert, or if the range has both a rename and a reload. 49fb151c itself merged some of these rightly.
+A new row could also lose its value in a renamed column that such a revert has restored. By [the last rule of merges](../the-last-rule-of-merges.md), that now clashes.
+The four open rows can have no cure: the commit looks like an `UPDATE`, and the edit lands in the column of its own name.
 
 **Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
 
@@ -33,7 +34,7 @@ Random histories with one column that comes and goes were made by 49fb151c and b
 | 49fb151c | 2,614 | 60 | 31 | 55 |
 
 The wrong ones that were read are those of the fourth row. The tables around such a revert, and around an old squash with a later value, are those of an `UPDATE`, like
-[Dolt's own](dolt-drop-add-merges-silently.md). Reading the past of every unmarked revert of a write could find the former, and is untried.
+[Dolt's own](dolt-drop-add-merges-silently.md).
 
 **Tried and failed.** For the third row, every unmarked revert was searched for the signs. That [refused everyday merges](upgrade-doubts-own-alters.md) across the
 reverts of 49fb151c.
@@ -41,8 +42,9 @@ reverts of 49fb151c.
 **Test.** In `internal/sql/server`, `TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond` and `TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes`,
 both seen to fail, as was `TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert`, and `TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit`.
 The expected failures are `TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn`,
-`TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond`, `TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit`,
-`TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended` and `TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload`.
+`TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond`, `TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit` and
+`TestAnUnmarkedRevertOfASwapAndAReloadCrossesNoColumns`.
+`TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended` and `TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload` were too, and now pass.
 
 **Cost.** A merge across such a revert of a drop compares the table with its version before the drop, and may read 4,096 earlier landmarks. That took 0.2 s for each such revert, after 1,500 rounds of Dolt's commits and merges. If the column was
 dropped twice and came back empty, an edit clashes even if the revert meant the later one. So it does if a range that 49fb151c reverted ends in an unmarked
