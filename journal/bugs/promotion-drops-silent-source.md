@@ -5,8 +5,8 @@
 
 **Found by** an independent, model-run reading, at 62e3f35c, and then a test.
 
-**How it showed.** A new replica was promoted while a relay was down, and the only node with the old log was silent at its peer port. `promote` raised no
-objection of its own for that, though the relay could then be resynced and lose its history.
+**How it showed.** A new replica was promoted, and the only node with the old log was silent at its peer port. The plan did not say that the copy had failed.
+`promote` objected only if a named relay was absent or lagged, as in the test, and then told the operator to start a node that was running.
 
 **Cause.** `SalvageLog` dropped a source that gave nothing in its turn, and every error with it. The plan objected only if its own 30 s had run out.
 
