@@ -246,3 +246,42 @@ func TestWithoutAutocommitAClashAtDDLNeedsNoRollback(t *testing.T) {
 	c.must("UPDATE t SET v = v + 1 WHERE id = 1", "CREATE TABLE u (id INT)")
 	rival.expect("SELECT v FROM t", "12; 20")
 }
+
+// leaderLink takes a voter's questions to the leader's answerer, which may then read the voter's stage.
+type leaderLink struct {
+	repo.Sequencer
+	leads    bool
+	answerer *repo.Answerer
+	asked    *atomic.Int64
+}
+
+func (l leaderLink) Leading() bool             { return l.leads }
+func (l leaderLink) Contested(reflog.Ref) bool { return false }
+
+func (l leaderLink) Serve(answerer repo.Answerer) {
+	if l.leads {
+		*l.answerer = answerer
+	}
+}
+
+func (l leaderLink) AskLeader(ctx context.Context, q repo.Question, stage repo.Stage, _ ...reflog.Update) (repo.Answer, error) {
+	l.asked.Add(1)
+	body, _ := (*l.answerer)(ctx, q, stage)
+	return repo.Answer{Body: body, End: func() {}}, nil
+}
+
+func TestTheLeaderChecksATransactionThatItHasFarOvertaken(t *testing.T) {
+	node, answerer, asked := newNode(t), new(repo.Answerer), new(atomic.Int64)
+	rival := serve(t, Options{Node: sequencedNode{node, leaderLink{node.Sequencer(), true, answerer, asked}}}).withTable()
+	voter := serve(t, Options{Node: sequencedNode{node, leaderLink{node.Sequencer(), false, answerer, asked}}})
+	loser, bystander := voter.connect("db"), voter.connect("db")
+	loser.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
+	bystander.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 2")
+	for range 200 {
+		rival.must("UPDATE t SET v = -v WHERE id = 1")
+	}
+	loser.refused("COMMIT", 1213, "both sides changed it")
+	bystander.must("COMMIT")
+	assert.EqualValues(t, 2, asked.Load())
+	rival.expect("SELECT v FROM t", "10; 1")
+}

@@ -85,7 +85,7 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if err := ctx.Err(); err != nil {
 		return landing{}, err
 	}
-	if r.sequencer.Contested(d.Ref) && !r.sequencer.Leading() {
+	if !r.sequencer.Leading() && (r.sequencer.Contested(d.Ref) || r.rivals.areManyElsewhere(ctx, &d)) {
 		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
 			return landed, err
 		}

@@ -59,6 +59,30 @@ func (r *rivals) note(d *draft, made move) {
 	}
 }
 
+// areManyElsewhere guesses whether another voter has made many commits since a draft's branch was read. That is usually
+// the leader, which then knows their keys, and so checks them much faster.
+func (r *rivals) areManyElsewhere(ctx context.Context, d *draft) bool {
+	const many = 128
+	if d.Rivals == nil {
+		return false
+	}
+	view, err := r.repo.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return false
+	}
+	defer view.Release()
+	if view.Head().Position < d.Rivals.Passed+many {
+		return false
+	}
+	head, headErr := r.repo.headIn(ctx, view, d)
+	read, readErr := r.repo.head(ctx, d.chunks, d.Read.Target)
+	if headErr != nil || readErr != nil || head.Height < read.Height+many || len(head.Parents) == 0 {
+		return false
+	}
+	_, known := r.touches.get(move{head.Parents[len(head.Parents)-1], head.Addr})
+	return !known
+}
+
 // checkBeforeTurn leaves only those moves to be checked in the turn that are made while the draft waits for it.
 func (r *rivals) checkBeforeTurn(ctx *sql.Context, d *draft) error {
 	for range maxRounds {

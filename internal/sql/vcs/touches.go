@@ -21,7 +21,7 @@ type touch struct {
 }
 
 // touches remembers the latest ones. Unlike a cache by address, it drops none before all older ones: a transaction asks
-// for each since it began, and a miss costs as much as a hundred hits. The zero value is empty.
+// for each since it began, and a miss costs as much as dozens of hits. The zero value is empty.
 type touches struct {
 	mu           sync.RWMutex
 	older, newer map[move]touch

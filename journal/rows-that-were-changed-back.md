@@ -1,0 +1,71 @@
+# Rows that were changed back
+
+## The problem
+
+A transaction clashed only if a row differed between the commit that it read and the head. A lock row is the same again once it
+is freed, so [knex ran migrations twice](bugs/changed-back-lock-runs-migration-twice.md). Two states cannot show that, however
+they are compared: a tree of hashes has no memory. So something must look at what lies between, on the path of every commit.
+
+## Options
+
+Only the last was built whole. The first is its fallback, so its cost is measured.
+
+- **Compare the trees of each commit between.** It needs no memory, but costs 26 to 39 µs a commit of one row. With 32 writers in
+  a queue, each would pay that 31 times in its turn, which is more than the whole commit costs.
+- **A version in each row.** It changes Dolt's format, and a deleted row has nowhere to keep one.
+- **A map from each row to the position of its last change.** Its cost does not depend on the commits between. But it cannot answer
+  for a range, it must see every commit of every voter, and once it is full it can only clash needlessly or fall back.
+- **Remember only rows that return to an earlier value.** That misses a row that passes through a locked range of an index.
+- **The keys in each log entry.** Every voter would know them, but every replica would pay for them.
+- **The log says which moves there were, and a voter remembers the keys of each.** The keys only rule a move out. One that they
+  do not is compared by its trees, and so is one whose keys are forgotten. So memory decides the speed, and never the answer.
+
+## How it works
+
+- The moves come from the log and not from the commits' parents, since a reset leaves no commit. The log also has other branches
+  and chunks, so a voter indexes its last 65,536 to 131,072 moves by ref.
+- A draft's keys come from its pending edits, without reading a tree. They cover the primary key and unique keys, up to 4,096 of
+  each, and go along to the leader. A voter keeps 8 to 16 MiB of them.
+- The check runs before the turn, and keeps its place. In the turn it sees only what has come since, and the commits under way.
+  A later try goes on from there. If that takes 25 ms, the draft leaves the queue and catches up.
+- It replaces the comparison of a footprint between base and head, which ran in the turn.
+- An autocommit statement is not checked. It would only run again on equal rows, and do the same.
+
+## Numbers
+
+`BenchmarkRivals`, without sockets or disks, on four cores of a busy machine. Old and new ran alternately. Each figure is the time of
+one transaction, in three runs.
+
+| | Before | After |
+|---|---|---|
+| One row, autocommit, 32 writers | 380, 341, 373 µs | 379, 338, 319 µs |
+| The same between `BEGIN` and `COMMIT` | 482, 452, 482 µs | 501, 406, 413 µs |
+| The same, first read `FOR UPDATE` | 691, 668, 705 µs | 599, 479, 508 µs |
+| The same, read through a secondary index | 774, 710, 692 µs | 654, 577, 560 µs |
+| 1,000 scattered rows, 4 writers | 45, 41, 39 ms | 42, 38, 41 ms |
+| `COMMIT` after 10,000 unrelated commits of this voter | 0.7, 0.5, 0.7 ms | 9.7, 7.1, 7.3 ms |
+| The same, if no voter that is asked knows their keys | 1.2, 0.9, 0.8 ms | 387, 358, 259 ms |
+
+The last two grow with the commits between, but no other writer waits for that. The last is paid once by a voter, for all its
+transactions. It is the case of rivals that wrote through another voter that does not lead, and of a new leader.
+
+## What each step gained
+
+- **Where rows lie in secondary indexes.** At first a footprint on such an index had each move of its table compared, and was slower
+  than before: 1,006 and 1,086 µs against 858 and 840. Now the first that needs them lists the index keys of a move, for all.
+- **Two generations in place of the cache by address.** That cache drops an entry when its set is full, and one miss costs as much as
+  dozens of hits. The commit after 10,000 others took 11 to 31 ms with it.
+- **Asking the leader.** On three real voters, a transaction that 10,000 commits at the leader had overtaken took 14 ms to commit
+  there, and 563 and 609 ms at the other two. A voter now sends such a draft to the leader, which took 18 and 20 ms.
+- **A gap in the log** at first gave a clash. But with a short `min_history` no long transaction on a busy branch would have
+  committed. The commits between now stand in for the log.
+
+## What does not clash
+
+Each of these leaves the branch as if the transaction had run alone after the others.
+
+- A change and its undoing within one merge, fast-forward or push. The branch never had the changed row.
+- A commit that a reset took off the branch again, if the voter's log has been pruned or has jumped past both. Also one that was made and
+  reset between a transaction's check and its entry, since the log compares only heads.
+- Under `LOCK TABLES`, a table that was changed and restored between two of the holder's transactions.
+- On a follower, a transaction that only locks. It writes nothing, and is still compared with the head.
