@@ -93,6 +93,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [spatial-functions](spatial-functions.md): relations and measures, on the plane and on the globe
 - [settings-that-were-ignored](settings-that-were-ignored.md): where transactions end, and variables that did nothing
 - [footprints](footprints.md): what a transaction depends on, and when it clashes
+- [rows-that-were-changed-back](rows-that-were-changed-back.md): how a transaction meets every change since it began, without holding up the branch
 - [auto-increment](auto-increment.md): values that no two branches or primaries share
 - [our-own-protocol-layer](our-own-protocol-layer.md): why the MySQL protocol is no longer the library's
 - [the-default-branch](the-default-branch.md): where it is kept, and who judges names
@@ -192,6 +193,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [deltas-at-admission](deltas-at-admission.md): deltas at admission
 - [typed-parameters](typed-parameters.md): typed parameters
 - [which-column-is-which](which-column-is-which.md): which table or column is which
+- [the-last-rule-of-merges](the-last-rule-of-merges.md): a value whose column may live on clashes, and the user states the pairing
+- [failed-syncs](failed-syncs.md): what Linux does after a failed sync, and an audit of every file that is synced
 - [what-mending-the-roots-cost](what-mending-the-roots-cost.md): what mending the roots cost
 - [leads-history](leads-history.md): leads on transactions, merges and history
 - [leads-trust](leads-trust.md): leads about rights, datagrams and patches

@@ -420,9 +420,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
 | 2 | not repeated | [An index on an expression of a `TIMESTAMP` may differ from a scan outside UTC](q16-index-on-day-of-timestamp.md) |
 | 2 | fixed | [`MIN` and `MAX` of a `TIMESTAMP` go by the wall clock in the hour that a zone repeats](q17-max-in-repeated-hour.md) |
-| 2 | open | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
+| 2 | documented | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
 | 2 | fixed | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
-| 2 | open | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
+| 2 | documented | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
 | 2 | fixed | [A simple `CASE`, `BETWEEN` and `GROUP BY` evaluate `RAND()` several times for one row](random-group-and-case-drawn-twice.md) |
 | 2 | fixed | [`ORDER BY RAND() LIMIT 1` gives one of the last few rows](random-order-favours-last-rows.md) |
 | 2 | fixed | [A random sample in a derived table or a `WITH` is drawn again for each row or use](random-sample-drawn-again.md) |
@@ -863,7 +863,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A write just after a lone primary's start escapes the doubt of its fast clock, and `undo` goes too far](first-write-escapes-clock-doubt.md) |
 | 1 | fixed | [One flipped bit in the milestone halts a sound voter](flipped-milestone-halts-voter.md) |
 | 1 | fixed | [A new row's value lands in another column if one old commit reused a column's name and rebuilt the table](folded-rebuild-crosses-columns.md) |
-| 1 | open | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
+| 1 | fixed | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
 | 1 | fixed | [A pattern does not forget a listed replica that was readmitted while it was down](forget-pattern-misses-readmitted.md) |
 | 1 | fixed | [A relay that a branch had outgrown stayed full and stale after its delete](full-relay-never-recovers.md) |
 | 1 | fixed | [One amend made a full replica drop all of main, and its promotion then deleted main](full-replica-drops-amended-branch.md) |
@@ -884,7 +884,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
 | 1 | fixed | [An open transaction escapes a new foreign key](new-foreign-key-is-skipped.md) |
 | 1 | fixed | [The promotion of a new replica makes a relay erase the only copy of the history](new-replicas-promotion-erases-history.md) |
-| 1 | open | [A merged new row loses its value if a column of only NULLs was replaced by a copy, and renamed](null-column-copied-then-renamed-loses-value.md) |
+| 1 | fixed | [A merged new row loses its value if a column of only NULLs was replaced by a copy, and renamed](null-column-copied-then-renamed-loses-value.md) |
 | 1 | fixed | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
 | 1 | fixed | [After 49fb151c's revert of a rebuild and a swap of names, a new row's values change columns](old-revert-of-rebuild-and-swap-crosses-columns.md) |
 | 1 | fixed | [A reload that 49fb151c reverted makes a once-renamed column count as a new one](old-revert-of-reload-loses-renamed-column.md) |
@@ -987,7 +987,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An indexed integer is not found by a DATE parameter](date-parameter-misses-indexed-integer.md) |
 | 2 | fixed | [A DATETIME parameter matches no computed TIME, and a DATE fails in a row or a call](date-parameter-regressions.md) |
 | 2 | fixed | [A `DELETE` counts rows that its own cascade has deleted first](delete-counts-cascaded-rows.md) |
-| 2 | open | [Some deletes and tags of Dolt's push on write are taken, although the route is refused](delete-on-write-passes-as-by-hand.md) |
+| 2 | fixed | [Some deletes and tags of Dolt's push on write are taken, although the route is refused](delete-on-write-passes-as-by-hand.md) |
 | 2 | fixed | [A float from a correlated subquery of a derived table gains digits in a text](derived-subquery-float-has-more-digits.md) |
 | 2 | fixed | [A descending index from a newer Dolt is shown as ascending](descending-index-shown-ascending.md) |
 | 2 | fixed | [`@@last_insert_id` is always 0, and `@@warning_count` is unknown](diagnostics-are-missing.md) |
@@ -996,7 +996,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A diff missed an edit within a repeated hour](diff-misses-edit-in-repeated-hour.md) |
 | 2 | fixed | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
 | 2 | fixed | [DROP leaves a table or a database whose name has an İ](dotted-capital-is-not-dropped.md) |
-| 2 | open | [A container that passes for a dump's process is shown the old position of its read lock](dump-program-by-pid.md) |
+| 2 | documented | [A container that passes for a dump's process is shown the old position of its read lock](dump-program-by-pid.md) |
 | 2 | fixed | [After a lone primary's fast clock is set right, a lagging replica answers `AS OF` with old rows](fast-clock-outlives-in-as-of.md) |
 | 2 | fixed | [A backup from a follower with a fast clock makes `AS OF` answer for times that its restore lost](fast-followers-backup-hides-lost-time.md) |
 | 2 | fixed | [Fast-forwards keep an `ALTER TABLE`, and all other writers of its branch, waiting](fast-forwards-hang-alter-and-writers.md) |
@@ -1036,12 +1036,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A merge with `--no-ff` hid the changes of the merged commits](no-ff-merge-hides-commits-changes.md) |
 | 2 | fixed | [Beside a text column, a literal's bytes that are no text are treated otherwise than in MySQL](nontext-bytes-and-utf16.md) |
 | 2 | fixed | [A small number beside a BOOLEAN is described as one](number-beside-boolean-reads-true.md) |
-| 2 | open | [A formula that Dolt or an earlier release stored can differ from a query](older-formula-differs-from-query.md) |
-| 2 | open | [A view from Dolt or an earlier release changes its meaning with its tables](older-view-rebinds.md) |
+| 2 | documented | [A formula that Dolt or an earlier release stored can differ from a query](older-formula-differs-from-query.md) |
+| 2 | documented | [A view from Dolt or an earlier release changes its meaning with its tables](older-view-rebinds.md) |
 | 2 | fixed | [`price = COALESCE(NULL, price)` is false for a `FLOAT`](optional-filter-loses-floats.md) |
 | 2 | fixed | [After an orderly stop and a reboot, the group waits for a joined replica that has left](orderly-stop-waits-for-gone-replica.md) |
 | 2 | fixed | [Other commits take the room that a full follower lends to a forced branch](other-writes-take-trades-loan.md) |
-| 2 | open | [A key that is declared with `DESC` here is stored and shown as ascending](own-descending-index-is-ascending.md) |
+| 2 | documented | [A key that is declared with `DESC` here is stored and shown as ascending](own-descending-index-is-ascending.md) |
 | 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
 | 2 | fixed | [A prepared statement's literals take the collation of each run](prepared-literal-follows-set-names.md) |
 | 2 | fixed | [A preview showed values under the wrong columns](preview-shifts-columns.md) |
@@ -1056,7 +1056,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
 | 2 | fixed | [A few comparisons with bytes or documents, and texts of mixed branches, differ from MySQL](rare-operands-beside-bytes-differ.md) |
 | 2 | fixed | [A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL](rare-texts-lack-digits.md) |
-| 2 | open | [A few texts of floats and parameters, and a few comparisons, still differ from MySQL](rarest-spellings-differ.md) |
+| 2 | fixed | [A few texts of floats and parameters, and a few comparisons, still differ from MySQL](rarest-spellings-differ.md) |
 | 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
 | 2 | fixed | [A promoted replica finds no room for a history that would fit ten times](reclaim-outgrows-promoted-replica.md) |
 | 2 | fixed | [A full replica kept a deleted branch whose name another had taken](replaced-branch-keeps-replica-full.md) |
@@ -1106,7 +1106,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A column that is added later changes what a view means](view-rebinds-to-new-column.md) |
 | 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
 | 2 | fixed | [`wait` passes without a joined replica whose `max_staleness` was raised while it was cut off](wait-misses-loosened-replica.md) |
-| 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
+| 2 | fixed | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
 | 2 | fixed | [An archive that cannot reach another relay loses what a promoted replica left there](walled-archive-never-asks-through-primary.md) |
 | 2 | fixed | [A serializable statement that read all branches ran 64 times while writers waited](watched-branch-list-stalls-writers.md) |
 | 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
@@ -1132,7 +1132,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A local cluster that was just closed can be refused as running already](closed-cluster-stays-locked.md) |
 | 3 | open | [Data crosses a full link more often than it must, while reads wait for it](cold-read-outlasts-full-link.md) |
 | 3 | fixed | [A collection on the primary failed an `undo` from an archive](collection-fails-undo-from-archive.md) |
-| 3 | open | [A table clashes if one side replaced a column by a copy twice](column-copied-twice-clashes.md) |
+| 3 | fixed | [A table clashes if one side replaced a column by a copy twice](column-copied-twice-clashes.md) |
 | 3 | fixed | [A transaction commits into a table that has replaced the one that it wrote](commit-lands-in-recreated-table.md) |
 | 3 | fixed | [A stuck consumer of the feed used up its replica's hold](consumer-uses-up-replicas-hold.md) |
 | 3 | fixed | [An open cursor goes on giving rows after their grant is revoked](cursor-outlives-grant.md) |
@@ -1188,7 +1188,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [After an election, no replica can join with a token that names only a relay which is down](new-leader-forgets-silent-relay.md) |
 | 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
 | 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
-| 3 | open | [After 49fb151c has reverted a swap of names and a `DROP TABLE`, an older branch clashes](old-revert-of-swap-and-drop-clashes.md) |
+| 3 | fixed | [After 49fb151c has reverted a swap of names and a `DROP TABLE`, an older branch clashes](old-revert-of-swap-and-drop-clashes.md) |
 | 3 | fixed | [A merge fails with an internal error after a rebuild in one commit, and a reload](old-revert-then-reload-panics.md) |
 | 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
 | 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
@@ -1223,7 +1223,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
 | 3 | fixed | [Clients that try again lock the admin out of a full node](retrying-clients-lock-admin-out.md) |
 | 3 | fixed | [A column that `dolt_revert -m` brings back counts as a new one](revert-with-message-makes-new-column.md) |
-| 3 | open | [A new row can clash needlessly after the revert of a rebuild and of other changes of columns](reverted-rebuild-clashes-needlessly.md) |
+| 3 | fixed | [A new row can clash needlessly after the revert of a rebuild and of other changes of columns](reverted-rebuild-clashes-needlessly.md) |
 | 3 | fixed | [A reverted rebuild makes a renamed table another one, and its merge is refused](reverted-rebuild-forgets-rename.md) |
 | 3 | fixed | [Three scripted merges that should clash succeed now and then](same-migration-makes-one-commit.md) |
 | 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
@@ -1265,3 +1265,27 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | open | [A voter with a very slow disk falls behind and refuses requests](voter-lags-in-storm-at-size.md) |
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
 | 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
+
+## Found at 62e3f35c or later
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [After a column is moved by add, copy and drop, a merged new row loses its value](copy-to-new-name-loses-value.md) |
+| 1 | fixed | [A record of the Raft log whose sync failed is trusted after a restart](failed-sync-is-trusted-after-restart.md) |
+| 1 | fixed | [After 49fb151c has reverted a rebuild and a swap of names, a branch from inside that range has its columns crossed](old-revert-of-rebuild-crosses-inner-branch.md) |
+| 1 | fixed | [A promotion drops a source of the log after 5 s, and goes on without a word](promotion-drops-silent-source.md) |
+| 1 | fixed | [A promotion takes a failed fetch for a commit that nobody has](promotion-takes-silence-for-absence.md) |
+| 1 | fixed | [After the revert of a rebuild that renames a column, a merged new row loses its value](reverted-rebuild-loses-renamed-column.md) |
+| 1 | fixed | [A dropped column's value merges into one that a revert has restored](reverted-swap-crosses-columns.md) |
+| 1 | fixed | [`seed /var/tmp/x` succeeds under systemd, and there is no backup](seed-vanishes-into-private-tmp.md) |
+| 1 | fixed | [A lone primary takes a slewed clock for an unchanged one](slewed-clock-passes-for-unchanged.md) |
+| 1 | fixed | [A stage is saved although its spool failed to write](spool-forgets-failed-write-back.md) |
+| 1 | fixed | [After the squash of a rebuild that renames a column, a merged new row loses its value](squashed-rebuild-loses-renamed-column.md) |
+| 1 | fixed | [The promotion of a node with little room drops the newest deleted commits without a word](tight-promotion-drops-deleted-commits.md) |
+| 1 | fixed | [After two copies through one scratch name, one column's value merges into another](two-copies-cross-columns.md) |
+| 1 | fixed | [An edit merges into an unrelated column that took the name of a dropped one](unrelated-column-takes-edit.md) |
+| 2 | fixed | [A client that insists on compression hangs](compression-request-hangs-client.md) |
+| 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
+| 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
+| 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
+| 3 | fixed | [A pool keeps its connections to a stale replica](pool-stays-on-stale-replica.md) |
