@@ -75,6 +75,11 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 	if record, _, err := f.server.uploads.added(f.database).find(addr); !chunk.IsMissing(err) {
 		return chunk.Pack(record.Data), err // and not as Dolt packed it, which is lost with the upload
 	}
+	return f.findStored(ctx, addr)
+}
+
+// findStored returns a chunk as the store has it now.
+func (f *finder) findStored(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 	if f.current != nil {
 		if packed, err := packedIn(ctx, f.current, addr); !chunk.IsMissing(err) {
 			return packed, err
@@ -216,10 +221,7 @@ func (s *Server) serveChunks(t *transfer, r *http.Request) error {
 	finder.prefetch(addrs)
 	var file []byte
 	for i, addr := range addrs {
-		packed, err := finder.find(r.Context(), addr)
-		if err == nil && tablefile.RecordSize(packed) != lengths[i] {
-			packed, err = repack(packed, lengths[i])
-		}
+		packed, err := finder.findAsLocated(r.Context(), addr, lengths[i])
 		if err != nil {
 			return err
 		}
@@ -229,12 +231,19 @@ func (s *Server) serveChunks(t *transfer, r *http.Request) error {
 	return nil
 }
 
-// repack packs a chunk as this node does. It was located so, and has since been stored as a push had packed it.
-func repack(stored chunk.Packed, length int) (chunk.Packed, error) {
-	data, err := stored.Unpack(nil)
-	packed := chunk.Pack(data)
-	if err == nil && tablefile.RecordSize(packed) != length {
-		err = status.Error(codes.Unavailable, "a chunk was stored anew since it was located; run the command again")
+// findAsLocated returns a chunk whose record has the length that it was located with. That was either as this node packs
+// it or as the store has it, which may be as a push had packed it. Since then find may have come to prefer the other.
+func (f *finder) findAsLocated(ctx context.Context, addr chunk.Addr, length int) (chunk.Packed, error) {
+	packed, err := f.find(ctx, addr)
+	if err != nil || tablefile.RecordSize(packed) == length {
+		return packed, err
 	}
-	return packed, err
+	data, err := packed.Unpack(nil)
+	if packed = chunk.Pack(data); err != nil || tablefile.RecordSize(packed) == length {
+		return packed, err
+	}
+	if packed, err = f.findStored(ctx, addr); err != nil || tablefile.RecordSize(packed) == length {
+		return packed, err
+	}
+	return nil, status.Error(codes.Unavailable, "a chunk was stored anew since it was located; run the command again")
 }

@@ -49,6 +49,10 @@ type world struct {
 	hidden atomic.Pointer[map[chunk.Addr]bool]
 	// cutOff puts the node past its limit for the cluster's users.
 	cutOff atomic.Bool
+	// storedAs, if set, is how the store has packed its chunks.
+	storedAs atomic.Pointer[func([]byte) chunk.Packed]
+	// afterRead, if set, runs once, when the next view has been opened.
+	afterRead atomic.Pointer[func()]
 }
 
 func (w *world) UsersLimit() time.Duration { return time.Minute }
@@ -116,7 +120,24 @@ func (w *world) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return collectedView{view, *w.hidden.Load()}, nil
+	view = collectedView{view, *w.hidden.Load()}
+	if pack := w.storedAs.Load(); pack != nil {
+		view = packedView{view, *pack}
+	}
+	if run := w.afterRead.Swap(nil); run != nil {
+		(*run)()
+	}
+	return view, nil
+}
+
+type packedView struct {
+	repo.View
+	pack func([]byte) chunk.Packed
+}
+
+func (v packedView) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	data, err := v.Get(ctx, addr)
+	return v.pack(data), err
 }
 
 type collectedView struct {

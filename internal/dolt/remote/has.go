@@ -18,12 +18,12 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 	if err != nil {
 		return nil, err
 	}
-	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	files, view, err := s.holdings(ctx, request.Path)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
-	files, err := s.wholeUploads(ctx, view, c.on(request.Path), addrs)
+	files, err = s.wholeUploads(ctx, view, files, c.on(request.Path), addrs)
 	if err != nil {
 		return nil, err
 	}

@@ -56,14 +56,17 @@ func TestALeftoverUploadStopsCountingOnceItsParentsAreCollected(t *testing.T) {
 	require.True(t, c.has(onMain))
 }
 
+// packUncompressed is lawful, and longer than chunk.Pack.
+func packUncompressed(data []byte) chunk.Packed {
+	const longLiteral = 63 << 2
+	block := append(binary.AppendUvarint(nil, uint64(len(data))), longLiteral)
+	return append(binary.LittleEndian.AppendUint32(block, uint32(len(data)-1)), data...)
+}
+
 func TestALocatedChunkKeepsItsLengthWhenATwinPushStoresIt(t *testing.T) {
 	w := newWorld(t, 0)
 	c := w.open("writer")
-	c.pack = func(data []byte) chunk.Packed { // without compression, which is lawful and longer
-		const longLiteral = 63 << 2
-		block := append(binary.AppendUvarint(nil, uint64(len(data))), longLiteral)
-		return append(binary.LittleEndian.AppendUint32(block, uint32(len(data)-1)), data...)
-	}
+	c.pack = packUncompressed
 	head := dolttest.Commit(t, c, strings.Repeat("twin", 100), w.main)
 	require.NoError(t, c.add())
 	reply, err := c.askLocation(head)
@@ -76,6 +79,68 @@ func TestALocatedChunkKeepsItsLengthWhenATwinPushStoresIt(t *testing.T) {
 	require.Len(t, raw, int(located.Ranges[0].Length))
 	_, err = tablefile.DecodeRecord(head, raw)
 	require.NoError(t, err)
+}
+
+// openBefore returns a writer whose session never gets a chunk. A real view shows none that is stored after it was opened.
+func (w *world) openBefore(stored chunk.Addr) *client {
+	w.commit(mainRef, "so that no earlier session has this root")
+	w.hidden.Store(&map[chunk.Addr]bool{stored: true})
+	defer w.hidden.Store(&map[chunk.Addr]bool{})
+	return w.open("writer")
+}
+
+func TestAChunkThatWasLocatedInTheStoreKeepsItsLength(t *testing.T) {
+	for name, meanwhile := range map[string]func(*testing.T, *client, map[chunk.Addr][]byte){
+		"the twin reads the root": func(t *testing.T, twin *client, _ map[chunk.Addr][]byte) { require.NoError(t, twin.rebase()) },
+		"it is uploaded again": func(t *testing.T, twin *client, made map[chunk.Addr][]byte) {
+			twin.made = made
+			require.NoError(t, twin.add())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			twin := w.open("writer")
+			twin.pack = packUncompressed
+			w.storedAs.Store(&twin.pack)
+			head := dolttest.Commit(t, twin, strings.Repeat("twin", 100), w.main)
+			made := maps.Clone(twin.made)
+			c := w.openBefore(head)
+			twin.expect(true, twin.prepare(targets{topic: head}))
+			reply, err := c.askLocation(head)
+			require.NoError(t, err)
+			located := reply.Downloads[0].File
+
+			meanwhile(t, twin, made)
+			code, raw := c.send(http.MethodGet, located.Url, nil)
+			require.Equal(t, http.StatusOK, code, "%s", raw)
+			require.Len(t, raw, int(located.Ranges[0].Length))
+			_, err = tablefile.DecodeRecord(head, raw)
+			require.NoError(t, err)
+		})
+	}
+}
+
+// Dolt asks about its own commit again when it writes the map of refs, and gives up if that is absent.
+func TestAnUploadedChunkStaysPresentWhileATwinPushStoresIt(t *testing.T) {
+	w := newWorld(t, 0)
+	quick := w.open("writer")
+	head := dolttest.Commit(t, quick, "twin", w.main)
+	slow := w.openBefore(head)
+	slow.made = maps.Clone(quick.made)
+	require.NoError(t, slow.add())
+	clear(quick.made)
+	send, outcome := quick.prepare(targets{topic: head}), make(chan error, 1)
+	commit := func() {
+		w.hidden.Store(&map[chunk.Addr]bool{})
+		_, err := send()
+		outcome <- err
+	}
+	w.hidden.Store(&map[chunk.Addr]bool{head: true})
+	w.afterRead.Store(&commit)
+
+	require.True(t, slow.has(head))
+	require.NoError(t, <-outcome)
+	require.Equal(t, head, w.refs()[topic])
 }
 
 func TestAnUploadOutlastsTheCommitOfATwinThatSentTheSameFile(t *testing.T) {

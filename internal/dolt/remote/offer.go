@@ -80,12 +80,12 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 		return nil, status.Error(codes.FailedPrecondition,
 			"the node no longer has the uploaded files; it may have restarted: push again")
 	}
-	known := slices.Concat(files, s.uploads.added(request.Path))
-	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	added, view, err := s.holdings(ctx, request.Path)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
+	known := slices.Concat(files, added)
 	finder, done := s.newFinder(request.Path, s.sessions.rootOf(c.on(request.Path)))
 	defer done()
 	rights := c.rights()
@@ -106,10 +106,19 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 	return &remotesapi.Outcome{Success: true}, nil
 }
 
-// wholeUploads returns the added files of a database, to answer a connection for some chunks. If one of those lies in a
+// holdings returns the added files of a database, and a view. A file is dropped once its chunks have reached the store,
+// and a view shows nothing later. So only in this order is each such chunk in one of the two.
+func (s *Server) holdings(ctx context.Context, database string) (fileSet, repo.View, error) {
+	files := s.uploads.added(database)
+	view, err := s.opts.Node.Read(ctx, repo.Need{})
+	return files, view, err
+}
+
+// wholeUploads returns the files of holdings, to answer a connection for some chunks. If one of those lies in a
 // file that may not be whole for it, it leaves out the files that are not, since Dolt would not send what they have lost.
-func (s *Server) wholeUploads(ctx context.Context, view repo.View, from connection, asked []chunk.Addr) (fileSet, error) {
-	files := s.uploads.added(from.database)
+func (s *Server) wholeUploads(
+	ctx context.Context, view repo.View, files fileSet, from connection, asked []chunk.Addr,
+) (fileSet, error) {
 	unproven := s.uploads.unproven(files, from)
 	if !slices.ContainsFunc(asked, func(addr chunk.Addr) bool {
 		file, _ := unproven.holder(addr) // the caller meets the same error
@@ -117,7 +126,7 @@ func (s *Server) wholeUploads(ctx context.Context, view repo.View, from connecti
 	}) {
 		return files, nil
 	}
-	broken, err := s.checkAgain(ctx, view, from, unproven)
+	broken, err := s.checkAgain(ctx, view, files, from, unproven)
 	for _, file := range broken {
 		if file.doubted.Load() { // until then the push that sent it may still succeed
 			s.uploads.drop(file)
@@ -126,9 +135,10 @@ func (s *Server) wholeUploads(ctx context.Context, view repo.View, from connecti
 	return files.without(broken), err
 }
 
-// checkAgain returns those of some added files that are not whole without any session's help.
-func (s *Server) checkAgain(ctx context.Context, view repo.View, by connection, suspects fileSet) (broken fileSet, _ error) {
-	files := s.uploads.added(by.database)
+// checkAgain returns the suspects among the files of holdings that are not whole without any session's help.
+func (s *Server) checkAgain(
+	ctx context.Context, view repo.View, files fileSet, by connection, suspects fileSet,
+) (broken fileSet, _ error) {
 	suspects = slices.DeleteFunc(slices.Clone(suspects), func(file *upload) bool { return !slices.Contains(files, file) })
 	present := func(addr chunk.Addr) (bool, error) { return has(view, files, addr) }
 	for i := 0; i < len(suspects); {

@@ -219,9 +219,9 @@ func (p *push) readRefMap(ctx context.Context, addr chunk.Addr) (tablefile.Recor
 // dropBroken drops the files that the push drew on and that are damaged, or not whole.
 func (p *push) dropBroken(ctx context.Context) {
 	broken := fileSet(slices.Collect(maps.Keys(p.used)))
-	if view, err := p.server.opts.Node.Read(ctx, repo.Need{}); err == nil {
+	if files, view, err := p.server.holdings(ctx, p.database); err == nil {
 		defer view.Release()
-		if found, err := p.server.checkAgain(ctx, view, p.caller.on(p.database), broken); err == nil {
+		if found, err := p.server.checkAgain(ctx, view, files, p.caller.on(p.database), broken); err == nil {
 			broken = found
 		}
 	}
