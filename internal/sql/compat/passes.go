@@ -114,6 +114,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		show.IndexParts(),
 		show.Descending(),
 		show.Programs(),
+		show.Routine(),
 		planning.Simplify(),
 		execution.SortedAlias(),
 		functions.Spatial(),

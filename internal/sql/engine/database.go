@@ -138,6 +138,8 @@ func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql
 		listing.Reader = withParentKeys(listing.Reader)
 	} else if strings.EqualFold(name, information_schema.StatisticsTableName) {
 		t = show.NewStatistics()
+	} else if strings.EqualFold(name, information_schema.RoutinesTableName) {
+		t = allRoutines{t.(routineListing)}
 	}
 	return t, found, err
 }

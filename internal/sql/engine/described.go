@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/show"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -23,7 +24,7 @@ type described struct {
 
 var _ interface {
 	sql.TriggerDatabase
-	sql.StoredProcedureDatabase
+	show.RoutineDatabase
 } = described{}
 
 func (st *statementState) isShow() bool {
@@ -101,6 +102,14 @@ func (d described) GetStoredProcedures(ctx *sql.Context) (procedures []sql.Store
 		return err
 	})
 	return procedures, d.unlessBranchless(ctx, err)
+}
+
+func (d described) GetStoredFunctions(ctx *sql.Context) (functions []table.Routine, err error) {
+	err = d.withRoot(ctx, func(root *table.Root) (err error) {
+		functions, err = root.Functions(ctx)
+		return err
+	})
+	return functions, d.unlessBranchless(ctx, err)
 }
 
 func (d described) GetStoredProcedure(ctx *sql.Context, name string) (sql.StoredProcedureDetails, bool, error) {

@@ -12,8 +12,14 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// procedureTable is where Dolt keeps the definitions of stored procedures.
-const procedureTable = "dolt_procedures"
+// Dolt keeps the definitions of stored routines in two tables with the same columns. It has functions from 2.8.5 on.
+const (
+	procedureTable = "dolt_procedures"
+	functionTable  = "dolt_user_functions"
+)
+
+// Routine is the definition of a stored procedure or function.
+type Routine = sql.StoredProcedureDetails
 
 // Program is the definition of a trigger or an event, for both of which the engine's type of a trigger's has the
 // fields.
@@ -48,28 +54,42 @@ func (f fragment) createdAt(ctx *sql.Context) time.Time {
 }
 
 // Procedures lists the stored procedures that Dolt has defined.
-func (r *Root) Procedures(ctx *sql.Context) (procedures []sql.StoredProcedureDetails, _ error) {
-	table, err := r.get(ctx, procedureTable)
+func (r *Root) Procedures(ctx *sql.Context) ([]Routine, error) {
+	procedures, err := r.routines(ctx, procedureTable)
+	for i, procedure := range procedures {
+		procedures[i].CreateStatement = syntax.AsParsed(procedure.CreateStatement, procedure.SqlMode)
+	}
+	return procedures, err
+}
+
+// Functions lists the stored functions that Dolt has defined.
+func (r *Root) Functions(ctx *sql.Context) ([]Routine, error) { return r.routines(ctx, functionTable) }
+
+func (r *Root) routines(ctx *sql.Context, tableName string) (routines []Routine, _ error) {
+	table, err := r.get(ctx, tableName)
 	if table == nil {
 		return nil, err
 	}
 	l := table.layout
-	rows, err := (&Table{root: r, name: procedureTable, layout: l}).Select(ctx, Query{Columns: allColumns(l)})
+	rows, err := (&Table{root: r, name: tableName, layout: l}).Select(ctx, Query{Columns: allColumns(l)})
 	if err != nil {
 		return nil, err
 	}
 	all, err := sql.RowIterToRows(ctx, rows)
 	for _, row := range all {
-		sqlMode := valueOf[string](l, row, "sql_mode")
-		procedures = append(procedures, sql.StoredProcedureDetails{
+		text, _, err := sql.Unwrap[string](ctx, valueOf[any](l, row, "create_stmt")) // a long one is kept outside its row
+		if err != nil {
+			return nil, err
+		}
+		routines = append(routines, Routine{
 			Name:            valueOf[string](l, row, "name"),
-			CreateStatement: syntax.AsParsed(valueOf[string](l, row, "create_stmt"), sqlMode),
-			SqlMode:         sqlMode,
+			CreateStatement: text,
+			SqlMode:         valueOf[string](l, row, "sql_mode"),
 			CreatedAt:       valueOf[time.Time](l, row, "created_at"),
 			ModifiedAt:      valueOf[time.Time](l, row, "modified_at"),
 		})
 	}
-	return procedures, err
+	return routines, err
 }
 
 // valueOf reads a column of one of Dolt's own tables. It is zero if NULL, or if that version of Dolt lacked the column.
