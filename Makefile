@@ -3,47 +3,54 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 GOARCH  ?= $(shell go env GOARCH)
 TAGS    := -tags gms_pure_go -buildvcs=false
 RELEASE := relaychain-$(VERSION)-linux-$(GOARCH)
-GO_TEST ?= go test
+# FLAGS are those of test/suite, and ARGS those of the tests themselves.
+SUITE   ?= go run -buildvcs=false ./test/suite
+REAL     = $(SUITE) -runtime ordinary -real-time $(FLAGS)
 PLANT   ?= sim,faults
 # A cluster that is starved of cores misses its deadlines. So few packages run at once, those that keep every core BUSY
 # have a turn of their own, and so do those that run whole CLUSTERS of processes.
 AT_ONCE ?= $(shell echo $$(($$(nproc) / 8 + 1)))
 packages = $(shell go list $(TAGS) $(1))
-BUSY     = $(call packages,$(addprefix ./internal/,primary/consensus verify/sim sql/compat sql/enginetest sql/table))
+BUSY     = $(call packages,$(addprefix ./internal/,primary/consensus sql/compat sql/enginetest sql/table))
 CLUSTERS = $(call packages,./test/faults)
 # The consensus has no goroutines, so it can have no data race.
 CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
-.PHONY: build test test-timed test-busy test-faults test-clocks race planted soak lint demo release clean
+.PHONY: build test test-simulated test-timed test-busy test-faults test-clocks race planted soak demo release clean
+.PHONY: lint lint-format lint-vet lint-golangci
 
 build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
 test:
-	@$(MAKE) --no-print-directory -j1 test-timed test-busy test-faults
+	@$(MAKE) --no-print-directory -j1 -k test-simulated test-timed test-busy test-faults
+
+# Each test in simulated time, of any package, runs here in the order that the sources give, and not in the next three.
+test-simulated:
+	@$(SUITE) $(FLAGS) ./internal/verify/sim ./... -- $(ARGS)
 
 test-timed:
-	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(filter-out $(BUSY) $(CLUSTERS),$(call packages,./...))
+	@$(REAL) -p $(AT_ONCE) $(filter-out $(BUSY) $(CLUSTERS),$(call packages,./...)) -- $(ARGS)
 
 test-busy:
-	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(BUSY)
+	@$(REAL) -p $(AT_ONCE) $(BUSY) -- $(ARGS)
 
 test-faults:
-	@$(GO_TEST) $(TAGS) -timeout 30m $(CLUSTERS)
+	@$(REAL) $(CLUSTERS) -- $(ARGS)
 
 # This builds the program again, with a wall clock that the tests can move.
 test-clocks:
-	@$(GO_TEST) $(TAGS) -timeout 30m $(CLUSTERS) -run 'Clock|TestNemesis$$' -clocks
+	@$(SUITE) -runtime ordinary -run 'Clock|TestNemesis$$' $(FLAGS) $(CLUSTERS) -- -clocks $(ARGS)
 
 # The race detector needs a C compiler. By default it maps its shadow of each big allocation afresh, and with many tests
 # at once the page faults stall the whole process for seconds.
 race: export GORACE = clear_shadow_mmap_threshold=1073741824
 race:
-	@CGO_ENABLED=1 $(GO_TEST) $(TAGS) -p $(AT_ONCE) -parallel $(AT_ONCE) -race -timeout 30m $(CORE)
+	@$(SUITE) -runtime race -p $(AT_ONCE) $(FLAGS) $(CORE) -- -test.parallel=$(AT_ONCE) $(ARGS)
 
 planted:
-	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant $(PLANT)
+	@$(REAL) -timeout 60m ./test/planted -- -plant $(PLANT) $(ARGS)
 
 # Searches with new seeds and orders. For example: make soak DURATION=8h RUN=Storm
 DURATION ?= 1h
@@ -53,8 +60,15 @@ soak:
 	@exec bin/test-soak -duration $(DURATION) -dir '$(SOAK_DIR)' -run '$(value RUN)'
 
 lint:
+	@$(MAKE) --no-print-directory -j1 -k lint-format lint-vet lint-golangci
+
+lint-format:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
+
+lint-vet:
 	go vet $(TAGS) ./...
+
+lint-golangci:
 	golangci-lint run ./...
 
 demo: build

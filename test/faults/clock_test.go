@@ -1,15 +1,13 @@
 package faults
 
 import (
+	"cmp"
+	_ "embed"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,37 +19,31 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/store"
 	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/test/harness"
 )
 
 const day = 24 * time.Hour
+
+//go:embed testdata/clock.go
+var movableClock string
 
 // buildWithClocks makes the tests use a node whose time.Now adds an offset. As when a machine's clock is set, its
 // monotonic clocks are left alone. The compiler's overlay keeps all of this out of the product.
 func buildWithClocks(dir string) error {
 	const now = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-	const shifted = now + "\tif WallOffset != nil {\n\t\tsec += WallOffset()\n\t}\n"
-	goroot, err := exec.Command("go", "env", "GOROOT").Output()
-	if err != nil {
+	const shifted = "var WallOffset func() int64\n" + now + "if WallOffset != nil { sec += WallOffset() }\n"
+	library, err := harness.StandardLibrary()
+	root, failure := filepath.Abs("../..")
+	if err := errors.Join(err, failure); err != nil {
 		return err
 	}
-	original, patched := filepath.Join(strings.TrimSpace(string(goroot)), "src", "time", "time.go"),
-		filepath.Join(dir, "time.go")
-	source, err := os.ReadFile(original)
-	if err != nil || !strings.Contains(string(source), now) {
-		return errors.Join(err, fmt.Errorf("%s lacks %q", original, now))
-	}
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "relaychain")
-	list, err := json.Marshal(map[string]map[string]string{"Replace": {
-		original: patched, "../../cmd/relaychain/movable_clock.go": "testdata/clock.go",
-	}})
-	text := strings.Replace(string(source), now, shifted, 1) + "\nvar WallOffset func() int64\n"
-	if err := errors.Join(err, os.WriteFile(overlay, list, 0o600),
-		os.WriteFile(patched, []byte(text), 0o600)); err != nil {
+	overlay := harness.Overlay{filepath.Join(root, "cmd/relaychain/movable_clock.go"): movableClock}
+	if err := overlay.Apply(library, harness.Edit{File: "time/time.go", Old: now, New: shifted}); err != nil {
 		return err
 	}
-	err = command("env", "CGO_ENABLED=0", "go",
-		"build", "-tags", "gms_pure_go", "-buildvcs=false", "-overlay", overlay, "-o", program, "../../cmd/relaychain")
-	return errors.Join(err, os.Setenv("RELAYCHAIN_BINARY", program))
+	dir = filepath.Join(cmp.Or(os.Getenv(harness.ProgramsVariable), dir), "clocks")
+	program, err := harness.Builder{Root: root, Dir: dir, Overlay: overlay}.Product()
+	return errors.Join(err, os.Setenv(harness.BinaryVariable, program))
 }
 
 // setClock puts a node's wall clock that far from the machine's, at once and for its later starts.

@@ -64,6 +64,8 @@ type rig struct {
 	run      *workload.Run
 	// verdict names the promises that the record has broken.
 	verdict string
+	// broken has the moment at which each of them first was.
+	broken []checker.Moment
 
 	// busy has the nodes that a fault is working on.
 	busy sync.Map

@@ -28,6 +28,8 @@ const (
 	ProgramsVariable = "RELAYCHAIN_TEST_PROGRAMS"
 	// BinaryVariable names the product's program for the tests of real processes.
 	BinaryVariable = "RELAYCHAIN_BINARY"
+	// SeedVariable has a job's order. Package rapid takes its seed from there.
+	SeedVariable = "RAPID_SEED"
 
 	module = "github.com/relaychain/relaychain"
 	tags   = "-tags=gms_pure_go"
@@ -106,7 +108,7 @@ func (b Builder) build(runtime Runtime, args []string, paths map[string]string) 
 	if err := os.MkdirAll(b.Dir, 0o755); err != nil {
 		return err
 	}
-	scratch, err := os.MkdirTemp(b.Dir, "building-")
+	scratch, err := os.MkdirTemp(b.Dir, "_building-") // another go command's ./... passes over it
 	if err != nil {
 		return err
 	}

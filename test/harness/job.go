@@ -41,7 +41,7 @@ func (j Job) List(ctx context.Context) ([]string, error) {
 func (j Job) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, j.path, args...)
 	cmd.Dir = filepath.Join(j.Root, j.Package)
-	cmd.Env = slices.Concat(cmd.Environ(), j.Env, []string{fmt.Sprint("RAPID_SEED=", j.Order), "RAPID_NOFAILFILE=true"})
+	cmd.Env = slices.Concat(cmd.Environ(), j.Env, []string{fmt.Sprint(SeedVariable, "=", j.Order), "RAPID_NOFAILFILE=true"})
 	if j.Runtime == Ordered {
 		cmd.Env = append(cmd.Env, orderedEnvironment(j.Order)...)
 	}
@@ -53,8 +53,10 @@ func (j Job) command(ctx context.Context, args ...string) *exec.Cmd {
 
 // Do runs the job. If ctx ends first, the outcome has only the tests that had ended.
 func (j Job) Do(ctx context.Context) (*Outcome, error) {
-	args := []string{"-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + j.Timeout.String(),
-		"-test.run=" + j.Run, "-test.skip=" + j.Skip}
+	args := []string{"-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + j.Timeout.String(), "-test.run=" + j.Run}
+	if j.Skip != "" { // a package may have its own
+		args = append(args, "-test.skip="+j.Skip)
+	}
 	if j.Runtime == Ordered {
 		args = append(args, "-test.parallel=1")
 	}

@@ -49,6 +49,11 @@ var orderedEdits = []Edit{
 	{"context/context.go", "for child := range c.children {", "for _, child := range slices.SortedFunc(" +
 		"maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {"},
 
+	// Nor does a select follow the addresses of its channels, as it starts their timers or waits twice on one.
+	{"runtime/select.go", "\tblockTimerChan(c)", ""},
+	after("runtime/select.go", "nextp = &gp.waiting", "blockTimers(scases, pollorder)"),
+	after("runtime/select.go", "// lock all the channels involved in the select", "breakTies(scases, pollorder, lockorder)"),
+
 	// Neither the real clock nor a goroutine outside the bubble changes whose turn it is.
 	after("runtime/proc.go", "func retake(now int64) uint32 {", "if true { return 0 }"),
 	after("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if true { return 1 }"),

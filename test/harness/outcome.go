@@ -110,7 +110,22 @@ func (o *Outcome) Report(all bool) string {
 		report.WriteString(traceLine.ReplaceAllString(o.stderr, ""))
 	}
 	if o.exit != nil {
-		fmt.Fprintf(&report, "%s: %v\nRepeat it with: %s\n", o.Job.Package, o.exit, o.Job.Repeat())
+		fmt.Fprintf(&report, "%s: %v\nRepeat it with: %s\n", o.Job.Package, o.exit, o.failedPart().Repeat())
 	}
 	return report.String()
+}
+
+// failedPart narrows a job for a whole package to the tests that failed.
+func (o *Outcome) failedPart() Job {
+	var names []string
+	for _, test := range o.In(Failed) {
+		if test.IsTop() && test.Name != wholeProcess {
+			names = append(names, test.Name)
+		}
+	}
+	job := o.Job
+	if job.Run == "" && len(names) > 0 {
+		job.Run = Exactly(names...)
+	}
+	return job
 }

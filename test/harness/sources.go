@@ -42,7 +42,7 @@ func SimulatedTests(dir string) ([]string, error) { return testsThatUse(dir, "sy
 // PropertyTests lists a package's tests whose input the order decides.
 func PropertyTests(dir string) ([]string, error) { return testsThatUse(dir, "rapid.Check") }
 
-// testsThatUse follows the package's own functions, but no methods, since their names are not unique.
+// testsThatUse follows calls within the package.
 func testsThatUse(dir, function string) ([]string, error) {
 	users, err := usersIn(dir)
 	reached := map[string]bool{}
@@ -57,28 +57,47 @@ func testsThatUse(dir, function string) ([]string, error) {
 	}), err
 }
 
-// usersIn maps f or package.F to the functions that call it.
+// usersIn maps f, package.F and .method to those that call it. It knows no types, so it leaves out a method whose name
+// could be another's.
 func usersIn(dir string) (map[string][]string, error) {
 	names, err := fs.Glob(os.DirFS(dir), "*.go")
 	if err != nil {
 		return nil, err
 	}
-	users := map[string][]string{}
+	users, isDeclared, isAmbiguous := map[string][]string{}, map[string]bool{}, map[string]bool{}
 	for _, name := range names {
 		file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(dir, name), nil, parser.SkipObjectResolution)
 		if err != nil {
 			return nil, err
 		}
 		for _, declaration := range file.Decls {
-			if user, ok := declaration.(*ast.FuncDecl); ok && user.Recv == nil {
-				for node := range ast.Preorder(user) {
-					if call, ok := node.(*ast.CallExpr); ok {
-						used := types.ExprString(call.Fun)
-						users[used] = append(users[used], user.Name.Name)
-					}
-				}
+			user, ok := declaration.(*ast.FuncDecl)
+			if !ok {
+				continue
+			}
+			name := user.Name.Name
+			if user.Recv != nil {
+				name = "." + name
+				isAmbiguous[name] = user.Name.IsExported() || isDeclared[name]
+				isDeclared[name] = true
+			}
+			for _, used := range callsIn(user) {
+				users[used] = append(users[used], name)
 			}
 		}
 	}
+	maps.DeleteFunc(users, func(used string, _ []string) bool { return isAmbiguous[used] })
 	return users, nil
+}
+
+func callsIn(function *ast.FuncDecl) (names []string) {
+	for node := range ast.Preorder(function) {
+		if call, ok := node.(*ast.CallExpr); ok {
+			names = append(names, types.ExprString(call.Fun))
+			if selector, ok := call.Fun.(*ast.SelectorExpr); ok {
+				names = append(names, "."+selector.Sel.Name)
+			}
+		}
+	}
+	return names
 }

@@ -1,25 +1,30 @@
 // Package planted shows that the checks can fail. It builds the product with one bug at a time, through the compiler's
 // overlay so that the tree is untouched, and demands that a check notices.
 //
-//	go test -tags gms_pure_go ./test/planted -v -plant sim,faults
+//	make planted FLAGS=-v
 package planted
 
 import (
-	"encoding/json"
+	"cmp"
 	"flag"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/test/harness"
 )
 
-var plant = flag.String("plant", "", "the checks to run against each bug: sim, faults, or both with a comma")
+var (
+	plant     = flag.String("plant", "", "the checks to run against each bug: sim, faults, or both with a comma")
+	buildOnly = flag.Bool("build-only", false, "fill $"+harness.ProgramsVariable+", and run no check")
+)
 
 const root = "../.."
 
@@ -139,51 +144,69 @@ var (
 		"nil, false"}
 )
 
-// overlay writes the edited files and returns the compiler's list of them.
-func overlay(t *testing.T, edits []edit) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, e := range edits {
-		path, err := filepath.Abs(filepath.Join(root, "internal", e.file))
-		require.NoError(t, err)
-		source, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), e.old), "%s must have %q once", e.file, e.old)
-		replace[path] = filepath.Join(dir, strconv.Itoa(i)+".go")
-		require.NoError(t,
-			os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.planted, 1)), 0o600))
-	}
-	list, err := json.Marshal(struct{ Replace map[string]string }{replace})
+// builder returns one that plants the edits.
+func builder(t *testing.T, name string, edits []edit) harness.Builder {
+	module, err := filepath.Abs(root)
 	require.NoError(t, err)
-	path := filepath.Join(dir, "overlay.json")
-	require.NoError(t, os.WriteFile(path, list, 0o600))
-	return path
+	overlay := harness.Overlay{}
+	for _, e := range edits {
+		require.NoError(t, overlay.Apply(filepath.Join(module, "internal"), harness.Edit{File: e.file, Old: e.old, New: e.planted}))
+	}
+	dir := filepath.Join(cmp.Or(os.Getenv(harness.ProgramsVariable), t.TempDir()), "planted", name)
+	return harness.Builder{Root: module, Dir: dir, Overlay: overlay}
 }
 
-// turns bounds how many checks run at once, since each keeps several cores busy.
-var turns = make(chan struct{}, 1+runtime.NumCPU()/6)
+// A build keeps several cores busy, and so does a cluster. A simulation takes one.
+var builds, clusters = make(chan struct{}, 1+runtime.NumCPU()/4), make(chan struct{}, 1+runtime.NumCPU()/6)
+
+func takeTurn(turns chan struct{}) (end func()) {
+	turns <- struct{}{}
+	return func() { <-turns }
+}
+
+// prepare builds what a check needs.
+func prepare(t *testing.T, b harness.Builder, check string) (job harness.Job) {
+	defer takeTurn(builds)()
+	kind, pkg := harness.Ordered, "./internal/verify/sim"
+	if check == "faults" {
+		product, err := b.Product()
+		require.NoError(t, err)
+		kind, pkg, job.Env = harness.Ordinary, "./test/faults", []string{harness.BinaryVariable + "=" + product}
+	}
+	programs, err := b.Tests(kind, pkg)
+	require.NoError(t, err)
+	job.Program, job.Args, job.Timeout = programs[0], []string{"-test.failfast"}, 30*time.Minute
+	return job
+}
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
+	order, err := strconv.ParseUint(os.Getenv(harness.SeedVariable), 10, 64)
+	if err != nil { // go test has started this
+		order, err = harness.OrderOf(os.DirFS(root))
+		require.NoError(t, err)
+	}
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			// Even without -plant, this checks that the edits still fit the code.
-			flags := "GOFLAGS=-buildvcs=false -tags=gms_pure_go -overlay=" + overlay(t, bug.edits)
-			for check, tests := range map[string]struct{ dir, pattern string }{
-				"sim":    {"./internal/verify/sim", bug.sim},
-				"faults": {"./test/faults", bug.faults},
-			} {
-				if tests.pattern == "" || !slices.Contains(strings.Split(*plant, ","), check) {
+			b := builder(t, bug.name, bug.edits)
+			for check, pattern := range map[string]string{"sim": bug.sim, "faults": bug.faults} {
+				if pattern == "" || !slices.Contains(strings.Split(*plant, ","), check) {
 					continue
 				}
 				t.Run(check, func(t *testing.T) {
-					turns <- struct{}{}
-					defer func() { <-turns }()
-					test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast",
-						tests.dir, "-run", tests.pattern)
-					test.Dir, test.Env = root, append(os.Environ(), flags, "RELAYCHAIN_BINARY=") // that one has no bug
-					output, _ := test.CombinedOutput()
-					t.Logf("%s", output)
-					require.Contains(t, string(output), "--- FAIL", "the bug went unnoticed")
+					job := prepare(t, b, check)
+					if *buildOnly {
+						return
+					}
+					if check == "faults" {
+						defer takeTurn(clusters)()
+					}
+					job.Run, job.Order = pattern, order
+					outcome, err := job.Do(t.Context())
+					require.NoError(t, err)
+					t.Log(outcome.Report(!outcome.Failed()))
+					require.True(t, strings.Contains(outcome.Report(false), "--- FAIL"), "the bug went unnoticed")
 				})
 			}
 		})

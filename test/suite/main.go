@@ -10,6 +10,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"log"
 	"os"
 	"os/signal"
@@ -92,7 +93,8 @@ func runAll(ctx context.Context, jobs []harness.Job) error {
 	var failures []error
 	var running errgroup.Group
 	running.SetLimit(*atOnce)
-	for _, job := range jobs {
+	traces := make([][]string, len(jobs))
+	for i, job := range jobs {
 		running.Go(func() error {
 			outcome, err := job.Do(ctx)
 			if err != nil || ctx.Err() != nil {
@@ -101,6 +103,7 @@ func runAll(ctx context.Context, jobs []harness.Job) error {
 			mu.Lock()
 			defer mu.Unlock()
 			show(outcome)
+			traces[i] = outcome.Traces()
 			for _, test := range outcome.In(harness.Failed) {
 				failures = append(failures, fmt.Errorf("FAILED %s %s", job.Package, test.Name))
 			}
@@ -108,6 +111,9 @@ func runAll(ctx context.Context, jobs []harness.Job) error {
 		})
 	}
 	err := running.Wait()
+	if all := slices.Concat(traces...); len(all) > 0 {
+		fmt.Printf("The %d traces have the checksum %08x.\n", len(all), crc32.ChecksumIEEE([]byte(strings.Join(all, ""))))
+	}
 	return errors.Join(append(failures, err)...)
 }
 

@@ -38,7 +38,7 @@ func plan(builder harness.Builder, kind harness.Runtime, template harness.Job, p
 		job := template
 		job.Program = program
 		if kind != harness.Ordered {
-			if *realTime {
+			if *realTime && len(simulated[job.Package]) > 0 {
 				job.Skip = harness.Exactly(simulated[job.Package]...)
 			}
 			jobs = append(jobs, job)

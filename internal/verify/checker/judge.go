@@ -44,7 +44,7 @@ type judge struct {
 // its commits, then to compare each answer with them.
 func Judge(header Header, events iter.Seq[Event]) *Report {
 	j := &judge{
-		Report: newReport(), header: header,
+		Report: newReport(header.Began), header: header,
 		shown: map[string]*staircase{}, delivered: map[Position]*Event{}, rows: map[string]*rows{header.Root: {}},
 		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damaged: map[string]damage{},
 		outages: map[string][]outage{}, excuses: map[request][]period{},

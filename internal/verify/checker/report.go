@@ -60,6 +60,14 @@ type Verdict struct {
 	Checks     int      `json:"checks"`
 	Violations int      `json:"violations"`
 	Examples   []string `json:"examples,omitempty"`
+	// Earliest is zero unless some violation belongs to an event.
+	Earliest Moment `json:"-"`
+}
+
+// Moment says where to look in the nodes' logs.
+type Moment struct {
+	Node string
+	At   time.Time
 }
 
 // Report is the result for a record.
@@ -76,12 +84,14 @@ type Report struct {
 	Steps    map[string]int       `json:"steps"`
 	Faults   map[string]int       `json:"faults"`
 	Verdicts map[Promise]*Verdict `json:"verdicts"`
+
+	began time.Time
 }
 
-func newReport() *Report {
+func newReport(began time.Time) *Report {
 	return &Report{
 		Writes: map[Outcome]int{}, Reads: map[Outcome]int{}, Steps: map[string]int{}, Faults: map[string]int{},
-		Verdicts: map[Promise]*Verdict{},
+		Verdicts: map[Promise]*Verdict{}, began: began,
 	}
 }
 
@@ -104,6 +114,9 @@ func (r *Report) check(p Promise, holds bool, e *Event, format string, args ...a
 	v.Checks++
 	if holds {
 		return
+	}
+	if e != nil && (v.Earliest.At.IsZero() || r.began.Add(e.Return).Before(v.Earliest.At)) {
+		v.Earliest = Moment{e.Node, r.began.Add(e.Return)}
 	}
 	if v.Violations++; v.Violations > maxExamples {
 		return

@@ -6,7 +6,7 @@
 //
 // One goroutine, the director, owns the world. It delivers one frame at a time, waits until every other goroutine is
 // blocked, and checks the node. The others reach the world only by posting to it. A seed fixes the topology and the
-// faults, but not the order in which Go runs a node's goroutines, so a failure may take several runs to come again.
+// faults. The order in which a node's goroutines run is fixed too under test/suite, but not under go test.
 //
 // To add a kind of fault, add a line to injectFault. To add a scripted case, follow those in pruning_test.go.
 package sim

@@ -9,7 +9,7 @@ const (
 	// orderedQueue is so long that the queue of goroutines never spills into the global one.
 	orderedQueue = 1 << 13
 	// orderedHeap is the least size at which the heap is collected.
-	orderedHeap = 128 << 20
+	orderedHeap = 256 << 20
 )
 
 // Each kind of draw has a sequence of its own.
@@ -82,6 +82,27 @@ func sysrand_orderedRead(b []byte) bool {
 		b[i] = byte(rand())
 	}
 	return true
+}
+
+func blockTimers(cases []scase, drawn []uint16) {
+	for _, i := range drawn {
+		if c := cases[i].c; c.timer != nil {
+			blockTimerChan(c)
+		}
+	}
+}
+
+// breakTies puts the cases of each channel in the order in which they were drawn.
+func breakTies(cases []scase, drawn, byAddress []uint16) {
+	for next := 0; next < len(byAddress); {
+		c := cases[byAddress[next]].c
+		for _, i := range drawn {
+			if cases[i].c == c {
+				byAddress[next] = i
+				next++
+			}
+		}
+	}
 }
 
 // collectIdle is called by the root of a bubble in which all others wait.
