@@ -24,6 +24,10 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 		return s.unlockEverything(ctx)
 	case *sqlparser.LockTables:
 		return s.unlockTables(ctx)
+	case *sqlparser.Flush:
+		if ast.Option.ReadLock && s.locks.areOfTables() {
+			return errTablesLocked
+		}
 	}
 	if !commitsImplicitly(statement.AST) || s.locks.onlyRead() { // which has nothing to commit, and keeps its snapshot
 		return nil

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -96,8 +94,8 @@ func readsTablesOr(ast sqlparser.Statement, counts func(function) bool) (reads b
 		case *sqlparser.TableFuncExpr:
 			reads = true
 		case *sqlparser.AliasedTableExpr:
-			name, named := node.Expr.(sqlparser.TableName)
-			reads = reads || named && !strings.EqualFold(name.Name.String(), "dual")
+			_, named := node.Expr.(sqlparser.TableName) // the parser drops FROM DUAL
+			reads = reads || named
 		case *sqlparser.FuncExpr:
 			f, ours := ownFunctions[node.Name.Lowered()]
 			reads = reads || ours && counts(f)

@@ -17,11 +17,16 @@ import (
 var errReadLocked = mysql.NewSQLError(mysql.ERTableNotLockedForWrite, mysql.SSUnknownSQLState,
 	"this session holds only read locks; UNLOCK TABLES first")
 
+var errTablesLocked = mysql.NewSQLError(mysql.ERLockOrActiveTransaction, mysql.SSUnknownSQLState,
+	"the global read lock cannot be taken under LOCK TABLES; UNLOCK TABLES first")
+
 // tableLocks are those of LOCK TABLES. They keep nobody waiting. Instead, their holder never sees another's change to a
 // locked table, and never commits after one: with READ locks alone it keeps one snapshot, and otherwise it fails.
 type tableLocks struct {
 	tables []lockedTable
 	writes bool
+	// isGlobal marks what FLUSH TABLES WITH READ LOCK holds.
+	isGlobal bool
 }
 
 type lockedTable struct {
@@ -34,6 +39,8 @@ type lockedTable struct {
 }
 
 func (l *tableLocks) onlyRead() bool { return l != nil && !l.writes }
+
+func (l *tableLocks) areOfTables() bool { return l != nil && !l.isGlobal }
 
 // lockTables runs LOCK TABLES. Locking a view locks the tables that it reads.
 func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.RowIter, err error) {
@@ -90,7 +97,7 @@ func (s boundaries) lockEverything(ctx *sql.Context) error {
 	if err := s.offerReadLock(ctx, nil, opening); err != nil {
 		return err
 	}
-	s.locks, s.current.commit = &tableLocks{}, false
+	s.locks, s.current.commit = &tableLocks{isGlobal: true}, false
 	return nil
 }
 

@@ -34,7 +34,8 @@ func TestKillReturnsOnlyOnceTheConnectionHoldsNothing(t *testing.T) {
 	holder.must("FLUSH TABLES WITH READ LOCK")
 	killer.must("UPDATE t SET v = 0")
 	holder.must("BEGIN")
-	holder.refused(sumOfT, 1297, underLock) // which leaves it a second view
+	holder.refused(sumOfT, 1297, underLock)
+	require.Equal(t, 2, node.Open(), "the views of the lock and of the transaction")
 	killer.must("KILL " + id)
 	require.Zero(t, node.Open())
 }

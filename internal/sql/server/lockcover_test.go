@@ -16,10 +16,10 @@ const underLock, lookupInT = "FLUSH TABLES WITH READ LOCK in connection", "SELEC
 func TestAnOvertakenGlobalLockRefusesEachReadOfItsAccount(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	holder, writer := server.withTable(), server.connectOtherProgram()
-	holder.must("CREATE VIEW w AS SELECT * FROM t")
+	holder.must("CREATE VIEW w AS SELECT * FROM t", "CREATE TABLE `dual` (v INT)")
 	for _, steps := range []string{
 		sumOfT, lookupInT, lookupInT + " FOR UPDATE", "SELECT * FROM w", "SELECT (" + sumOfT + ")", "(" + sumOfT + ") UNION SELECT 1",
-		"SELECT v FROM t AS OF 'main' WHERE id = 1", "SELECT v FROM `db/main`.t WHERE id = 1",
+		"SELECT v FROM t AS OF 'main' WHERE id = 1", "SELECT v FROM `db/main`.t WHERE id = 1", "SELECT v FROM `dual`",
 		"SELECT SUM(v) INTO @sum FROM t", "SET @sum = (" + sumOfT + ")", "DO (" + sumOfT + ")",
 		"SELECT hash FROM dolt_branches", "SELECT hashof('main')", "SELECT relaychain_position()",
 		"SELECT to_v FROM dolt_diff('HEAD~1', 'HEAD', 't')", "SELECT table_name FROM information_schema.tables",
@@ -84,7 +84,7 @@ func TestAnOvertakenGlobalLockRefusesNothingElse(t *testing.T) {
 	holder.must("UPDATE t SET v = v + 1", globalLock, sumOfT)
 	application.expect(sumOfT, "32")
 	application.must("UPDATE t SET v = 0", "BEGIN", "INSERT INTO t SELECT id + 2, 1 FROM t", "COMMIT", "CALL dolt_branch('new')",
-		"LOCK TABLES t WRITE", "UNLOCK TABLES", "USE db", "SELECT 1", "SELECT @@version, active_branch()", "SET NAMES utf8mb4",
+		"LOCK TABLES t WRITE", "UNLOCK TABLES", "USE db", "SELECT 1", "SELECT 1 FROM DUAL", "SELECT @@version, active_branch()", "SET NAMES utf8mb4",
 		"SET @@relaychain_min_position = 1", "PREPARE p FROM '"+sumOfT+"'", "SELECT GET_LOCK('a', 0)",
 		"SHOW VARIABLES", "SHOW GLOBAL STATUS", "SHOW FULL PROCESSLIST", "SHOW WARNINGS", "SHOW COLLATION", "SHOW CHARACTER SET",
 		"SHOW ENGINES", "SHOW GRANTS", "SHOW REPLICA STATUS")
@@ -112,21 +112,36 @@ func TestATransactionThatBeganPastAGlobalLockCannotReadAfterItsEnd(t *testing.T)
 	writer := server.withTable()
 	for _, end := range []string{"UNLOCK TABLES", "KILL"} {
 		for _, read := range []string{sumOfT, lookupInT} {
-			holder, early, late := server.connect("db"), server.connect("db"), server.connectOtherProgram()
+			holder, early := server.connect("db"), server.connect("db")
+			latecomers := []testClient{server.connect("db"), server.connectOtherProgram()}
 			id, want := holder.ask("SELECT CONNECTION_ID()"), holder.ask(read)
 			holder.must(globalLock)
 			early.must("BEGIN")
 			writer.must("UPDATE t SET v = v + 1")
-			late.must("BEGIN")
+			for _, late := range latecomers {
+				late.must("BEGIN")
+			}
 			if end == "KILL" {
 				writer.must("KILL " + id)
 			} else {
 				holder.must(end)
 			}
 			early.expect(read, want)
-			late.refused(read, 1297, underLock+" "+id)
-			late.must("ROLLBACK", read)
+			for _, late := range latecomers {
+				late.refused(read, 1297, underLock+" "+id)
+				late.must("ROLLBACK", read)
+			}
 		}
+	}
+}
+
+func TestTheGlobalLockIsRefusedUnderTableLocks(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	holder := server.withTable()
+	for _, locks := range [][]string{{tableLock}, {"LOCK TABLES t WRITE"}, {globalLock, globalLock, tableLock}} {
+		holder.must(locks...)
+		holder.refused(globalLock, 1192, "UNLOCK TABLES first")
+		holder.must("UNLOCK TABLES", globalLock, "UNLOCK TABLES")
 	}
 }
 
