@@ -18,10 +18,20 @@ The plain shape keeps its answer. For the others, the optimizer's choice would h
 
 **Wrong guess.** "Any operand that has a subquery keeps the time" broke `d = IFNULL(s, (SELECT ...))`, which MySQL cuts. Only a bare subquery, or a constant made of one, keeps it.
 
-**What stays** is one value with fewer digits: a `FLOAT` in `GROUP_CONCAT` of a subquery or in a `UNION` with a text, and `.000000` after a parameter's time.
+**A second comparison,** independent and model-run, had about 1,500 statements. It found three neighbours, which the same tests now cover:
+
+- `TRIM` and `SUBSTRING_INDEX` sought bytes in the UTF-8 of a text. They now read them in its character set, as `REPLACE` does.
+- So did new formulas with those three, with an `ENUM` in `LIKE`, or with literal bytes as a column's pattern. They get error 1235.
+- `WHERE id = 1 AND d IN (SELECT s ...)` cut the time, and MySQL does not: a key's row is a constant to it. Any `=` of a constant in or beside the `IN` now
+  counts as that, so some queries that had MySQL's answer are refused too.
+
+It left three that differ, in queries too: a plain join of a `DATE` with a text of such a constant row, `j->>'$.n' BETWEEN` a `BIGINT` beyond 2^53, which MySQL rounds, and
+`COALESCE` of documents in a `BETWEEN`, where MySQL reads `"15"` as 0. And an odd number of bytes beside UTF-16 is padded, where MySQL has error 3854.
+
+**What else stays** is one value with fewer digits: a `FLOAT` in `GROUP_CONCAT` of a subquery or in a `UNION` with a text, and `.000000` after a parameter's time.
 [The manual](../../docs/reference/types.md#values-that-are-spelled-differently) lists those.
 
 **Test.** The three of `internal/sql/compat/rarecomparisons_test.go`, which failed before, and whose answers are MySQL 9.6's. `TestKindsAreComparedAsInMySQL` had asked MySQL in only one of several
 ways, and so demanded the wrong answer in four cases. It now demands the refusal there.
 
-**Cost.** A dump of an older table with one of the refused formulas loads only after the cast that the error names. The table itself opens, and can be altered.
+**Cost.** A dump of an older table with one of the refused formulas loads only after the cast that the error names. `CREATE TABLE ... LIKE` it is refused too. The table itself opens, and can be altered and merged.

@@ -30,14 +30,18 @@ func TestADateOrTimeParameterIsSpeltWithoutAFractionAndNotCutToFitASubquery(t *t
 	judge := server.withTable()
 	judge.must("CREATE TABLE days (s TEXT)", "INSERT INTO days VALUES ('2024-01-02 10:00:00')", "CREATE TABLE result (s TEXT)")
 	c, _ := server.dialRaw(t, utf8mb4Collation)
+	update := func(expression, parameter string) string {
+		judge.must("DELETE FROM result", "INSERT INTO result VALUES ('unchanged')")
+		return c.ask(mysql.ComStmtExecute, c.prepare("UPDATE result SET s = "+expression)+"\x00"+number(1)+"\x00\x01"+parameter)
+	}
 	for _, tc := range []struct{ expression, parameter, want string }{
 		{"CONCAT(TIMESTAMP(?))", date, "2024-01-02 00:00:00"}, // MySQL adds .000000 to these two
 		{"LENGTH(?)", time, "8"},
 		{"? IN (SELECT LEFT(s, 10) FROM days)", date, "1"},
-		{"? IN (SELECT s FROM days)", date, "refused"},
 	} {
-		judge.must("DELETE FROM result", "INSERT INTO result VALUES ('refused')")
-		c.ask(mysql.ComStmtExecute, c.prepare("UPDATE result SET s = "+tc.expression)+"\x00"+number(1)+"\x00\x01"+tc.parameter)
+		update(tc.expression, tc.parameter)
 		assert.Equal(t, tc.want, judge.ask("SELECT s FROM result"), tc.expression)
 	}
+	assert.Regexp(t, "^error 1235", update("? IN (SELECT s FROM days)", date))
+	judge.expect("SELECT s FROM result", "unchanged")
 }

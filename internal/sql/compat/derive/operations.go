@@ -117,11 +117,13 @@ func operationOfFunction(name string, operands []*operand) operation {
 		op.sources = operands[1:]
 	case "export_set":
 		op.sources = operands[1:min(len(operands), 4)]
-	case "upper", "ucase", "lower", "lcase", "reverse", "left", "right", "substring", "substr", "mid", "substring_index",
+	case "upper", "ucase", "lower", "lcase", "reverse", "left", "right", "substring", "substr", "mid",
 		"ltrim", "rtrim", "repeat", "quote", "soundex", "anyvalue", "any_value":
 		op.sources = operands[:1]
 	case "replace":
 		op.sources, op.pieces = operands[:1], operands[1:]
+	case "substring_index":
+		op.sources, op.pieces = operands[:1], operands[1:2]
 	case "lpad", "rpad", "insert":
 		op.sources, op.pieces = operands[:1], operands[len(operands)-1:]
 	case "strcmp", "find_in_set":
@@ -136,7 +138,7 @@ func operationOfFunction(name string, operands []*operand) operation {
 		op.compared, op.sources = operands[:2], operands[:2]
 	default:
 		if strings.HasPrefix(name, functions.TrimFunction) {
-			op.sources = operands[:1]
+			op.sources, op.pieces = operands[:1], operands[1:]
 		}
 	}
 	return op

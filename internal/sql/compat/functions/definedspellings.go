@@ -2,6 +2,7 @@ package functions
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -21,6 +22,11 @@ import (
 // SpellAsInQuery restates a call that has another value in a table's definition than in a query: see hook.IsDefining. The
 // new spelling has the query's value in both, and is left alone in its turn.
 func SpellAsInQuery(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if call, ok := e.(sql.FunctionExpression); ok && matchesTexts(ctx, call) {
+		if err := refuseRecodedBesideBytes(ctx, call.Children()); err != nil {
+			return nil, transform.SameTree, err
+		}
+	}
 	var spelt sql.Expression
 	var err error
 	switch e := e.(type) {
@@ -28,10 +34,6 @@ func SpellAsInQuery(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 		switch e.Name {
 		case "least", "greatest":
 			spelt, err = e.overDatesOfOneType(ctx)
-		case "strcmp", "field", "find_in_set", "locate", "instr":
-			if err = refuseRecodedBesideBytes(ctx, e.args); err == nil {
-				spelt, err = e.overCounts(ctx, roundedToEven)
-			}
 		default:
 			spelt, err = e.overCounts(ctx, roundedToEven)
 		}
@@ -132,11 +134,14 @@ func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Express
 	return between.WithChildren(ctx, operands...)
 }
 
+// winsAsBytes picks the bytes of a column or a cast, which do not yield to a text.
+func winsAsBytes(ctx *sql.Context, e sql.Expression) bool {
+	return scalar.IsBytes(e.Type(ctx)) && (plantree.IsOfType[*expression.GetField](e) || plantree.IsOfType[*expression.Binary](e) || IsCast(e))
+}
+
 // memberBesideBytes has the name of an ENUM or a SET compared as bytes, with those of a column or a cast.
 func memberBesideBytes(ctx *sql.Context, comparison sql.Expression) (sql.Expression, error) {
-	winsAsBytes := func(e sql.Expression) bool {
-		return scalar.IsBytes(e.Type(ctx)) && (plantree.IsOfType[*expression.GetField](e) || plantree.IsOfType[*expression.Binary](e) || IsCast(e))
-	}
+	wins := func(e sql.Expression) bool { return winsAsBytes(ctx, e) }
 	sides := comparison.Children()
 	for i, side := range sides {
 		others := []sql.Expression{sides[1-i]}
@@ -144,12 +149,20 @@ func memberBesideBytes(ctx *sql.Context, comparison sql.Expression) (sql.Express
 			others = list
 		}
 		isNumber := func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) } // beside which a member is one too
-		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, winsAsBytes) && !slices.ContainsFunc(others, isNumber) {
+		if coerce.IsMember(side.Type(ctx)) && slices.ContainsFunc(others, wins) && !slices.ContainsFunc(others, isNumber) {
 			sides[i] = newBinary(ctx, side)
 			return comparison.WithChildren(ctx, sides...)
 		}
 	}
 	return nil, nil
+}
+
+// matchesTexts picks the calls that compare their arguments, and those that cut one out of a text that is not bytes.
+func matchesTexts(ctx *sql.Context, call sql.FunctionExpression) bool {
+	if isCallOf(call, "replace", "substring_index") || strings.HasPrefix(call.FunctionName(), TrimFunction) {
+		return !scalar.IsBytes(call.Children()[0].Type(ctx))
+	}
+	return isCallOf(call, "strcmp", "field", "find_in_set", "locate", "instr")
 }
 
 // refuseRecodedBesideBytes is for what a definition would compute from the UTF-8 of a text, and a query from its own bytes.
@@ -164,10 +177,12 @@ func refuseRecodedBesideBytes(ctx *sql.Context, operands []sql.Expression) error
 // likeBytes keeps computed bytes from yielding to a constant text.
 func likeBytes(ctx *sql.Context, like *expression.Like) (sql.Expression, error) {
 	sides := like.Children()
-	isColumn := func(e sql.Expression) bool {
-		return plantree.IsOfType[*expression.GetField](e) && scalar.IsRecoded(e.Type(ctx))
+	isColumnBesideBytes := func(e, other sql.Expression) bool {
+		return plantree.IsOfType[*expression.GetField](e) && scalar.IsRecoded(e.Type(ctx)) && !coerce.IsMember(e.Type(ctx)) &&
+			winsAsBytes(ctx, other)
 	}
-	if err := refuseRecodedBesideBytes(ctx, sides); err != nil && !slices.ContainsFunc(sides, isColumn) {
+	if err := refuseRecodedBesideBytes(ctx, sides); err != nil &&
+		!isColumnBesideBytes(sides[0], sides[1]) && !isColumnBesideBytes(sides[1], sides[0]) {
 		return nil, err
 	}
 	for i, side := range sides {

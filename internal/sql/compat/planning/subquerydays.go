@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -18,7 +19,8 @@ import (
 // Where MySQL makes a join of an IN, it compares a DATE with only the day of a text, as we always do. Elsewhere the text's time
 // of day may count, by the plan that it chooses. So there a text that has one is refused.
 
-// isJoinedByMySQL picks an IN that a filter needs to be true, and that compares columns with those of plain tables.
+// isJoinedByMySQL picks an IN that a filter needs to be true, and that compares columns with those of plain tables. No
+// condition beside it or in it may make a constant of one.
 func isJoinedByMySQL(ctx *sql.Context, holder sql.Node, query *plan.Subquery, in plantree.AnyComparison) bool {
 	isThisOne := func(condition sql.Expression) bool {
 		own, _ := plantree.SubqueryOf(condition)
@@ -29,8 +31,27 @@ func isJoinedByMySQL(ctx *sql.Context, holder sql.Node, query *plan.Subquery, in
 		return false
 	}
 	project, ok := withoutNeedlessNodes(query.Query, false).(*plan.Project)
-	return ok && isInnerJoinOfTables(ctx, project.Child) &&
-		!slices.ContainsFunc(slices.Concat(scalar.PartsOfRow(ctx, in.Sought), project.Projections), isConstant)
+	if !ok || !isInnerJoinOfTables(ctx, project.Child) {
+		return false
+	}
+	_, inner := innerJoinParts(ctx, project.Child)
+	_, outer := innerJoinParts(ctx, holder)
+	return !slices.ContainsFunc(slices.Concat(scalar.PartsOfRow(ctx, in.Sought), project.Projections), isConstant) &&
+		!slices.ContainsFunc(slices.Concat(inner, outer, plantree.ConditionsOf(ctx, holder)), func(e sql.Expression) bool {
+			return isEquality(e) && slices.ContainsFunc(e.Children(), isConstant)
+		})
+}
+
+// isEquality picks the conditions by which MySQL may make a constant of a column, or of a whole row through its key.
+func isEquality(condition sql.Expression) bool {
+	switch e := condition.(type) {
+	case *expression.Equals, *expression.NullSafeEquals:
+		return true
+	case *expression.InTuple:
+		list, isList := e.Right().(expression.Tuple)
+		return !isList || len(list) == 1
+	}
+	return false
 }
 
 // besideDate guards a text that is compared with a DATE.
