@@ -25,5 +25,4 @@ that they saw before. A replica lacks the history unless a relay in touch has it
 
 **Cost.** One survivor with a closed peer port makes a node that lacks any commit need `--force`, even if that survivor lacks it too.
 
-**Left as it is.** A commit that every source says it lacks is given up without `--force`, since no run could get it. The plan lists each ref that this moves. While no relay
-answers, a replica does not ask other replicas for the commits that it has collected: they keep no history, and an absent relay may bring it.
+**Left as it is.** A commit that every source says it lacks is given up without `--force`, since no run could get it. The plan lists each ref that this moves.

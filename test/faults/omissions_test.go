@@ -104,3 +104,10 @@ func TestAPromotionGivesUpNoCommitThatASilentSourceMayHave(t *testing.T) {
 	r.promote(heir)
 	r.requireDraftReturns(heir, moment)
 }
+
+func TestAPromotionAsksTheReplicasForOldCommitsWhileEveryRelayIsDown(t *testing.T) {
+	r, moment := withADeletedBranchOnOneReplica(t, false)
+	require.NoError(t, r.Node("keeper").Stop())
+	r.promote(r.Node("heir"))
+	r.requireDraftReturns(r.Node("heir"), moment)
+}

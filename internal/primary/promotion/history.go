@@ -104,14 +104,14 @@ const mostGivenUp = 1 << 18
 
 // collectedCommits returns the targets in a replica's log that it lacks, for the new epoch to give up. It can then keep that
 // log, and serve a relay that lags, which would otherwise be resynced and lose its history. Whoever has such a commit keeps it,
-// and the others reclaim it later. Those that came too late for every relay in touch are first asked of the replicas.
+// and the others reclaim it later. Those that no relay in touch has are first asked of the replicas, which will soon collect them.
 func collectedCommits(ctx context.Context, opts Options, omitted omissions) (gone []chunk.Addr, _ error) {
 	if opts.Store.KeepsHistory() {
 		return nil, nil
 	}
 	s, began, tried := &salvage{store: opts.Store, format: opts.Format}, time.Now(), map[chunk.Addr]bool{}
 	for record := range s.recordsAfter(newFloor(opts)) {
-		isOnNoRelay := opts.OnRelays.Last > 0 && record.Entry.Position > opts.OnRelays.Last
+		isOnNoRelay := record.Entry.Position <= opts.OnRelays.After || record.Entry.Position > opts.OnRelays.Last
 		for _, c := range record.Entry.Changes {
 			for _, target := range []chunk.Addr{c.Old, c.New} {
 				if tried[target] || !s.lacks(target) {

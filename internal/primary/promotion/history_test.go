@@ -112,3 +112,13 @@ func TestAReplicaLacksTheHistoryUnlessARelayInTouchHasIt(t *testing.T) {
 		require.Equal(t, lacks, found, "%v", onRelays)
 	}
 }
+
+func TestAPlanAsksForTheCommitsThatNoRelayInTouchHas(t *testing.T) {
+	for onRelays, want := range map[Stretch]int{{}: 2, {Last: 3}: 1, {After: 3, Last: 5}: 1, {Last: 5}: 0} {
+		asked := 0
+		opts := afterPassingCommits(t, func(context.Context, []chunk.Addr, []chunk.Chunk) error { asked++; return nil })
+		opts.OnRelays, opts.Followers = onRelays, []Follower{{Name: "relay", Role: status.Relay}}
+		require.NoError(t, new(Plan).fetchLacking(t.Context(), opts))
+		require.Equal(t, want, asked, "%v", onRelays)
+	}
+}
