@@ -33,8 +33,8 @@ The added work is one frame and three syncs, however long the log is.
 
 ## The audit
 
-These are all the product's syncs. Pebble is used only by tests and the simulation. **Mended** marks what was wrong. The Raft log, the store's files and seeds in a directory
-have seeded tests on `disktest.PageCache`, which fails as Linux does. The other rows were read.
+These are all the product's syncs. Pebble is used only by tests and the simulation. **Mended** marks what was wrong. The Raft log, the store's files, seeds in a directory and restores
+have tests on `disktest.PageCache`, which fails as Linux does. The other rows were read.
 
 | File | Within a process | After a restart |
 |---|---|---|
@@ -49,7 +49,7 @@ have seeded tests on `disktest.PageCache`, which fails as Linux does. The other 
 | Index and refs runs; packs of merges and passes; prepended log | The work ends, and its files are removed | No manifest names them |
 | The manifest and its spare | Each try writes a new draft. If the last sync fails, the files of both manifests stay | The directory is synced before anything is removed |
 | A seed in a directory | A failure empties it. **Mended:** a new directory whose name failed to sync stayed, and the next try trusted it | Without its manifest it does not open, and no seed goes into it |
-| A restore from a bucket | Each try makes the file afresh, and the manifest comes last | Without its manifest it does not open |
+| A restore from a bucket | A failure ends the command, and the manifest comes last | **Mended:** [the next try writes again](bugs/resumed-restore-trusts-failed-sync.md) what it keeps. Without its manifest it does not open |
 | Milestones, `EPOCH`, `DISTRIBUTORS`, keys and settings (`atomicfile`); `CLOCK-DOUBT` | A new file each time, named only after its sync | The name leads only to synced bytes |
 | `raft/STARTED` | The start fails | **Mended:** it had its name before its sync, so the mark of a copy could be lost. It is now written as `CLOCK-DOUBT` is |
 | `roots.v1.db` (bbolt) | The transaction fails | It has no confirmed data, and is discarded if damaged |

@@ -96,6 +96,9 @@ func Owns(name string) bool { return name == manifestName || files.IsNumbered(na
 // LostAndFound is in the root of a filesystem that is otherwise empty.
 const LostAndFound = "lost+found"
 
+// UnfinishedRestore is the folder of a data directory in which a restore gathers its files.
+const UnfinishedRestore = "restore.unfinished"
+
 // RequireEmpty fails if a directory that is to get a seed has any files, but for some names.
 func RequireEmpty(dir string, but ...string) error {
 	entries, _ := os.ReadDir(dir)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -110,6 +111,8 @@ func (s *Store) loadCatalog() (*catalog, error) {
 			return nil, err
 		} else if len(found) > 0 {
 			return nil, fmt.Errorf("%w: it has data files and no %s", ErrCorrupt, manifestName)
+		} else if _, err := s.opts.FS.Stat(filepath.Join(s.opts.Dir, UnfinishedRestore)); err == nil {
+			return nil, fmt.Errorf("a restore into it has not finished: run that again, or remove %s to start empty", UnfinishedRestore)
 		}
 		saved = &catalog{Cluster: s.opts.Cluster, History: s.opts.KeepHistory}
 		_, err := writeManifest(s.dir, saved)

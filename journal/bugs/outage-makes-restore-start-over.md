@@ -10,8 +10,8 @@
 **Cause.** It wrote straight into the data directory, so removing the files was its only way to leave no half store.
 
 **Fix.** It downloads and verifies in `DIR/restore.unfinished`, and then moves the files up, the manifest last. The next `restore` into that
-directory hashes what is there, and asks for the rest of each file by its range. A file whose hash then fails is downloaded whole before the
-bucket is blamed, so what was left may be rotten, or of another backup. A file whose sync fails is removed. A `restore` that is killed during
+directory [copies and hashes](resumed-restore-trusts-failed-sync.md) what is there, and asks for the rest of each file by its range. A file whose hash then fails is downloaded whole before the
+bucket is blamed, so what was left may be rotten, or of another backup. A `restore` that is killed during
 its check no longer leaves an unchecked store either.
 
 Waiting longer was not chosen: no bound suits every outage, and it does not help a command that is killed.

@@ -286,6 +286,8 @@ func (s objectStore) resumesARestore(t *testing.T) {
 		require.NotEmpty(t, left)
 		assert.NoFileExists(t, filepath.Join(filepath.Dir(left[0]), "MANIFEST"))
 		exits(t, 1, "verify", "--config", primary.Config, "--data", dir)
+		_, err = store.Open(store.Options{Dir: dir}) // as a node does
+		require.ErrorContains(t, err, "a restore into it has not finished")
 		var most int64
 		for _, path := range left {
 			info, err := os.Stat(path)

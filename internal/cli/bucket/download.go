@@ -1,21 +1,21 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -24,10 +24,12 @@ import (
 const downloadsAtOnce = 4
 
 // download brings the files of one backup into a folder. That may have what an earlier try left, of any backup, so
-// nothing in it is trusted: each file counts only by its hash, taken now.
+// nothing in it is trusted: each file is made afresh, and counts only by its hash. What is read from an old one may be
+// in the page cache alone, after a failed sync whose process did not live to tell.
 type download struct {
 	from place
-	into *os.Root
+	fs   disk.FS
+	dir  string
 }
 
 // all fetches the last file, which is the manifest, once the others are durable. Without it no store opens. It goes on
@@ -53,7 +55,7 @@ func (d download) all(ctx context.Context, all []httpapi.File, progress func(htt
 				return err
 			})
 		}
-		if err := errors.Join(group.Wait(), atomicfile.SyncDir(d.into.Name())); err != nil {
+		if err := errors.Join(group.Wait(), disk.SyncDir(d.fs, d.dir)); err != nil {
 			return found, err
 		}
 	}
@@ -65,10 +67,11 @@ func (d download) removeAllBut(wanted []httpapi.File) error {
 	for _, f := range wanted {
 		isWanted[f.Name] = true
 	}
-	entries, err := fs.ReadDir(d.into.FS(), ".")
-	for _, entry := range slices.Backward(entries) { // the manifest first
-		if !isWanted[entry.Name()] || !entry.Type().IsRegular() {
-			err = errors.Join(err, d.into.RemoveAll(entry.Name()))
+	names, err := d.fs.List(d.dir)
+	for _, name := range slices.Backward(names) { // the manifest first
+		path := filepath.Join(d.dir, name)
+		if info, unseen := d.fs.Stat(path); !isWanted[name] || unseen != nil || !info.Mode().IsRegular() {
+			err = errors.Join(err, d.fs.RemoveAll(path))
 		}
 	}
 	return err
@@ -79,35 +82,52 @@ func (d download) file(ctx context.Context, f httpapi.File) (damage, err error) 
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	kept, isSound, err := d.complete(ctx, f, 0)
+	path := filepath.Join(d.dir, f.Name)
+	var earlier io.Reader = bytes.NewReader(nil)
+	if old, err := d.fs.Open(path); err == nil {
+		defer old.Close()
+		earlier = readablePart{old}
+	}
+	kept, isSound, err := d.write(ctx, f, earlier)
 	if kept > 0 && !isSound && (err == nil || hasCode(err, minio.InvalidRange)) {
-		_, isSound, err = d.complete(ctx, f, os.O_TRUNC)
+		_, isSound, err = d.write(ctx, f, bytes.NewReader(nil))
 	}
 	switch {
 	case isAbsent(err):
-		return err, d.into.Remove(f.Name)
+		return err, d.fs.Remove(path)
 	case err == nil && !isSound:
 		return fmt.Errorf("%s does not have its hash in %s", f.Name, d.from.url(objectOf(f))), nil
 	}
 	return nil, err
 }
 
-// complete adds what a file lacks of its size. kept is how much it had.
-func (d download) complete(ctx context.Context, f httpapi.File, flags int) (kept int64, isSound bool, _ error) {
-	file, err := d.into.OpenFile(f.Name, os.O_RDWR|os.O_CREATE|flags, 0o660)
+// write makes a new file of what had arrived earlier, and of the rest from the bucket. kept is the size of the first part.
+func (d download) write(ctx context.Context, f httpapi.File, earlier io.Reader) (kept int64, isSound bool, _ error) {
+	file, err := d.fs.Create(filepath.Join(d.dir, f.Name))
 	if err != nil {
 		return 0, false, err
 	}
 	hash := sha256.New()
-	if kept, err = io.Copy(hash, file); err == nil && kept < f.Size {
+	hashed := io.MultiWriter(file, hash)
+	if kept, err = io.Copy(hashed, io.LimitReader(earlier, f.Size)); err == nil && kept < f.Size {
 		err = d.from.getFrom(ctx, objectOf(f), kept, func(rest io.Reader) error {
-			_, err := io.Copy(io.MultiWriter(file, hash), io.LimitReader(rest, f.Size-kept))
+			_, err := io.Copy(hashed, io.LimitReader(rest, f.Size-kept))
 			return err
 		})
 	}
-	// After a failed sync the cache has what the disk may lack, and the next sync would succeed.
 	if unsaved := errors.Join(file.Sync(), file.Close()); unsaved != nil {
-		return kept, false, errors.Join(unsaved, d.into.Remove(f.Name))
+		return kept, false, unsaved
 	}
 	return kept, hex.EncodeToString(hash.Sum(nil)) == f.SHA256, err
+}
+
+// readablePart ends where a file can no longer be read, since the bucket has the rest.
+type readablePart struct{ file io.Reader }
+
+func (r readablePart) Read(p []byte) (int, error) {
+	n, err := r.file.Read(p)
+	if err != nil {
+		err = io.EOF
+	}
+	return n, err
 }

@@ -21,7 +21,7 @@ import (
 // In these folders no node or promotion takes the files of a backup for sound ones.
 const (
 	// unfinishedDir has them until they have passed their check.
-	unfinishedDir = "restore.unfinished"
+	unfinishedDir = store.UnfinishedRestore
 	// damagedDir gets them if they fail it.
 	damagedDir = "damaged"
 )
@@ -105,17 +105,13 @@ func (p place) fetch(ctx context.Context, l list, dir string, progress func(http
 }
 
 func (p place) fetchUnfinished(ctx context.Context, l list, root *os.Root, progress func(httpapi.Progress)) (store.Verified, error) {
-	if err := root.MkdirAll(unfinishedDir, 0o750); err != nil {
+	if err := root.MkdirAll(unfinishedDir, 0o750); err != nil { // it refuses a link that leads elsewhere
 		return store.Verified{}, err
 	}
-	unfinished, err := root.OpenRoot(unfinishedDir)
-	if err != nil {
-		return store.Verified{}, err
-	}
-	defer unfinished.Close()
-	verified, err := download{from: p, into: unfinished}.all(ctx, l.Files, progress)
+	unfinished := filepath.Join(root.Name(), unfinishedDir)
+	verified, err := download{from: p, fs: disk.System, dir: unfinished}.all(ctx, l.Files, progress)
 	if err == nil && len(verified.Problems) == 0 {
-		verified, err = verify(ctx, l, unfinished.Name(), progress)
+		verified, err = verify(ctx, l, unfinished, progress)
 	}
 	if errors.Is(err, store.ErrCorrupt) {
 		verified.Add(err)
