@@ -72,12 +72,6 @@ func (t *Tx) buildAhead(ctx *sql.Context, d *draft) error {
 	if err != nil {
 		return err
 	}
-	// Base moves on before the rivals are checked, and a leader of an earlier release compares only that with its head.
-	if d.Rivals != nil {
-		if err := d.Footprint.Check(ctx, t.repo.rivals.storeOf(d), d.Base, head.Root); err != nil {
-			return d.changedSince(err)
-		}
-	}
 	return t.repo.replay(ctx, d, head.Commit)
 }
 
