@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -55,7 +57,22 @@ func TestAChangeThatWasUndoneStillClashes(t *testing.T) {
 			write, "DELETE FROM r WHERE id = 10; INSERT INTO r VALUES (10, 'a', 'a', 0)",
 			"DELETE FROM r WHERE id = 30; INSERT INTO r VALUES (30, 'c', 'c', 0)",
 		},
-		"a unique key":       {"INSERT INTO r VALUES (5, 'lock', 'q', 0)", addAndRemove(6, "'LOCK'"), addAndRemove(6, "'key'")},
+		"a unique key": {"INSERT INTO r VALUES (5, 'lock', 'q', 0)", addAndRemove(6, "'LOCK'"), addAndRemove(6, "'key'")},
+		"a unique key that both gave up": {
+			addAndRemove(5, "'lock'"), addAndRemove(6, "'LOCK'"), addAndRemove(6, "'key'"),
+		},
+		"a unique key that was swapped for another": {
+			"UPDATE r SET name = 'lock' WHERE id = 10; UPDATE r SET name = 'done' WHERE id = 10",
+			"UPDATE r SET name = 'lock' WHERE id = 50", "UPDATE r SET name = 'key' WHERE id = 50",
+		},
+		"a key in another spelling": {
+			"INSERT INTO word VALUES ('lock')", "INSERT INTO word VALUES ('LOCK '); DELETE FROM word",
+			"INSERT INTO word VALUES ('locks '); DELETE FROM word",
+		},
+		"a computed unique key": {
+			"INSERT INTO job (id, busy) VALUES (1, 1)", "INSERT INTO job (id, busy) VALUES (2, 1); UPDATE job SET busy = 0",
+			"INSERT INTO job (id, busy) VALUES (2, 0); DELETE FROM job",
+		},
 		"a reset":            {write, undoneBy(10, reset), undoneBy(50, reset)},
 		"a revert":           {write, undoneBy(10, revert), undoneBy(50, revert)},
 		"a fast-forward":     {write, viaSide(10), viaSide(50)},
@@ -101,6 +118,8 @@ func TestAChangeThatWasUndoneStillClashes(t *testing.T) {
 	rivals := []testClient{server.connect("db"), serve(t, Options{Node: node}).connect("db")}
 	a.must("CREATE TABLE r (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci UNIQUE, k CHAR(1), v INT, KEY (k))",
 		"INSERT INTO r VALUES (10, 'a', 'a', 0), (30, 'c', 'c', 0), (50, 'e', 'e', 0)", "CREATE TABLE mark (id INT PRIMARY KEY)",
+		"CREATE TABLE job (id INT PRIMARY KEY, busy INT, slot INT AS (IF(busy = 1, 1, NULL)) VIRTUAL, UNIQUE (slot))",
+		"CREATE TABLE word (w VARCHAR(9) COLLATE utf8mb4_general_ci PRIMARY KEY)",
 		"CREATE TABLE bag (v INT)", "INSERT INTO bag VALUES (1), (2)", "CALL dolt_tag('start')")
 	for name, c := range cases {
 		for wayName, way := range ways {
@@ -160,6 +179,41 @@ func TestAChangeThatWasUndoneClashesAfterTheLogIsPruned(t *testing.T) {
 			"CALL dolt_commit('-am', 'both')")
 		node.Prune()
 		assert.Regexp(t, want, c.ask("COMMIT"))
+	}
+}
+
+func TestAResetClashesAfterAnOlderPartOfTheLogIsPruned(t *testing.T) {
+	node := newNode(t)
+	c, rival := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
+	c.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
+	rival.must("UPDATE t SET v = 7 WHERE id = 2")
+	node.Prune()
+	rival.must("UPDATE t SET v = 7 WHERE id = 1", "CALL dolt_reset('--hard', 'HEAD~1')")
+	c.refused("COMMIT", 1213, "")
+}
+
+// The voter still remembers the moves to and from a commit that was reset away, pruned from the log and collected.
+func TestATransactionOutlastsACollectedCommit(t *testing.T) {
+	const change = "UPDATE t SET v = -v WHERE id = 1"
+	for _, c := range []struct{ pruned, logged, want string }{
+		{want: "^$"},
+		{pruned: change + "; " + change, want: "^error 1213"},
+		{logged: change + "; CALL dolt_reset('--hard', 'HEAD~1')", want: "^error 1213"},
+	} {
+		node := newNode(t)
+		server := serve(t, Options{Node: node})
+		own, neighbour, rival := server.withTable(), server.connect("db"), serve(t, Options{Node: node}).connect("db")
+		own.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
+		rival.must("UPDATE t SET v = 7 WHERE id = 2")
+		discarded, err := chunk.ParseAddr(rival.ask("SELECT HASHOF('HEAD')"))
+		require.NoError(t, err)
+		rival.must("CALL dolt_reset('--hard', 'HEAD~1')")
+		rival.mustAll(c.pruned)
+		onSubmit(node, node.Prune)
+		neighbour.must("INSERT INTO t VALUES (3, 30)")
+		node.Collect(discarded)
+		rival.mustAll(c.logged)
+		assert.Regexp(t, c.want, own.ask("COMMIT"))
 	}
 }
 

@@ -63,9 +63,18 @@ func (c tableChange) differ(ctx context.Context, position int) (*tree.Differ, er
 	return tree.NewDiffer(ctx, before, after)
 }
 
-// entries finds a key of a unique index in both versions.
+// entries finds a key of a unique index in both versions, in any spelling that takes no scan to find.
 func (c tableChange) entries(ctx context.Context, position int, key tuple.Tuple) (was, is layout.Row, _ error) {
-	find := func(m edits.Map) (layout.Row, error) { return m.Find(ctx, &c.root.storage, c.to.index(position), key) }
+	storage, index := &c.root.storage, c.to.index(position)
+	find := func(m edits.Map) (layout.Row, error) {
+		entry, err := m.Find(ctx, storage, index, key)
+		if err != nil || entry.Exists() || !edits.MayHaveTwins(index) || index.ScattersEquals || !spansSortKeys(index) {
+			return entry, err
+		}
+		searcher := edits.NewWriter(storage, index, m, 0)
+		defer searcher.Abandon()
+		return searcher.FindTwin(ctx, key, nil)
+	}
 	was, wasErr := find(c.from.maps[position])
 	is, isErr := find(c.to.maps[position])
 	return was, is, cmp.Or(wasErr, isErr)

@@ -238,6 +238,9 @@ func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout
 			return err
 		}
 	}
+	if before.Exists() && !sameRow(original, before) {
+		r.protection.keepPassingValues(w, original, before)
+	}
 	// Without a key, a removed copy is hidden among those that the transaction has added.
 	hidden := l.Keyless && original.Exists() && copiesOf(original) < copiesOf(after) && copiesOf(after) < copiesOf(before)
 	switch {
@@ -248,6 +251,18 @@ func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout
 		r.protection.lockRow(name, l.Primary, key)
 	}
 	return nil
+}
+
+// keepPassingValues protects the values of unique keys that the transaction gave to a row, and now takes from it again.
+// Its edits will not show them. The writer has prepared the row's entries.
+func (p *protection) keepPassingValues(w *writer, original, before layout.Row) {
+	for _, ix := range w.indexes {
+		leaves := len(ix.before) > 0 && !bytes.Equal(ix.before, ix.after)
+		if leaves && ix.index.Unique && spansSortKeys(ix.index) && !ix.index.HasNull(ix.before) &&
+			!keepsEntry(w.table.layout, ix.index, original, before) {
+			p.addPrefix(w.name, ix.index, len(ix.index.Declared), ix.before)
+		}
+	}
 }
 
 // protectReplace is protectWrite for a change that may give the row another key.

@@ -86,8 +86,10 @@ func (t Touched) MayLieIn(f Footprint) bool {
 	return false
 }
 
-// identifies picks the indexes in which two changes of one key clash.
-func identifies(index *layout.Index) bool { return index.Primary || index.Unique && index.Searchable }
+// identifies picks the indexes in which two changes of one key clash. Secondary keys in blobs may be unreadable.
+func identifies(index *layout.Index) bool {
+	return index.Primary || index.Unique && !index.HasLargeField
+}
 
 // keyGatherer makes the TouchedKeys of an index.
 type keyGatherer struct {

@@ -45,15 +45,21 @@ type generation struct {
 }
 
 // readMoves visits the moves after a position, up to that of the view. Refs that are made or deleted do not move.
-func readMoves(view repo.View, after reflog.Position, visit func(reflog.Ref, loggedMove)) error {
+// If the log lacks some, it visits the others, and returns errLogGap.
+func readMoves(view repo.View, after reflog.Position, visit func(reflog.Ref, loggedMove)) (gap error) {
 	if after >= view.Head().Position {
 		return nil
+	} else if oldest := view.OldestEvent(); after < oldest {
+		after, gap = oldest, errLogGap
 	}
 	for event, err := range view.Events(after) {
-		if _, pruned := errors.AsType[*reflog.PrunedError](err); pruned || event.Resync {
+		if _, pruned := errors.AsType[*reflog.PrunedError](err); pruned {
 			return errLogGap
 		} else if err != nil {
 			return err
+		} else if event.Resync {
+			gap = errLogGap
+			continue
 		}
 		for _, c := range event.Changes {
 			if c.Kind != reflog.Create && c.Kind != reflog.Delete {
@@ -61,7 +67,7 @@ func readMoves(view repo.View, after reflog.Position, visit func(reflog.Ref, log
 			}
 		}
 	}
-	return nil
+	return gap
 }
 
 // follow extends the index to a view's position, or begins it anew there if that is far. It is not for a turn.
@@ -103,7 +109,7 @@ func (m *recentMoves) follow(view repo.View) {
 	m.until = position
 }
 
-// since lists the moves of a ref after a position, up to that of the view.
+// since lists the moves of a ref after a position, up to that of the view. With errLogGap it lists those that are left.
 func (m *recentMoves) since(view repo.View, ref reflog.Ref, after reflog.Position) (moves []loggedMove, _ error) {
 	m.mu.RLock()
 	// Nothing is written within the length that these slices have now.

@@ -28,6 +28,8 @@ func (l roundRobinLog) Head() (head reflog.Head) {
 	return head
 }
 
+func (roundRobinLog) OldestEvent() reflog.Position { return 0 }
+
 func (l roundRobinLog) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	return func(yield func(reflog.Event, error) bool) {
 		for at := after + 1; at <= l.position; at++ {

@@ -120,19 +120,26 @@ func (r *rivals) check(ctx *sql.Context, view repo.View, d *draft) error {
 		return err
 	}
 	moves, err := r.moves.since(view, d.Ref, c.Passed)
-	if errors.Is(err, errLogGap) {
-		moves, err = nil, r.checkCommits(ctx, d, found.Target)
-	}
-	if err != nil {
+	gap := errors.Is(err, errLogGap)
+	if err != nil && !gap {
 		return err
 	}
 	for _, moved := range moves {
 		if len(c.ahead) > 0 && c.ahead[0] == moved.move {
 			c.ahead = c.ahead[1:]
-		} else if err := r.checkMove(ctx, d, moved.move); err != nil {
+		} else if err := r.checkMove(ctx, d, moved.move); chunk.IsMissing(err) {
+			gap = true // a move is remembered for longer than a commit that was reset away is kept
+		} else if err != nil {
 			return err
 		}
-		c.Passed = moved.position
+		if !gap {
+			c.Passed = moved.position
+		}
+	}
+	if gap {
+		if err := r.checkCommits(ctx, d, found.Target); err != nil {
+			return err
+		}
 	}
 	c.Passed = view.Head().Position
 	return nil

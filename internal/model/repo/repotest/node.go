@@ -135,6 +135,9 @@ func (n *Node) Prune() {
 	n.latest.Store(&next)
 }
 
+// Collect removes a chunk, which nothing may reach.
+func (n *Node) Collect(addr chunk.Addr) { n.chunks.Delete(addr) }
+
 // Resync rewrites the log so that one resync stands for all that follows after, and drops the events up to pruned.
 func (n *Node) Resync(pruned, after reflog.Position) {
 	n.mu.Lock()
