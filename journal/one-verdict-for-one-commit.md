@@ -22,7 +22,7 @@ A test counts as simulated if its calls within its package reach `synctest.Test`
 | Was | Is | Why |
 |---|---|---|
 | The linker set the order | A variable of the environment does | One program serves every order of a soak |
-| No collector: 400 MB a seed | It runs while the whole bubble waits, and empties no pool | A process for each seed was the other way, but the test of rare paths sums over 100 seeds. |
+| No collector: 400 MB a seed | It runs while the whole bubble waits, and empties no pool | A process for each seed was the other way, but the test of rare paths sums over 100 seeds. The largest of the 18 longest tests took 1.9 GB |
 | `context` cancelled its children by address | By age | The review got 11 traces in 20 runs without this |
 | The code saw one core | It is told of four | Work that is shared among cores still has several goroutines, and as many on every machine |
 | A goroutine outside the bubble could take the next turn | It waits | The collector's helpers wake by the real clock |
@@ -31,6 +31,14 @@ A test counts as simulated if its calls within its package reach `synctest.Test`
 24 runs whose collections fell at different turns were equal. A log of every turn showed one draw more for a timer. A `select` starts its channels' timers
 in the order of their addresses, and its sort by address also decides between two cases of one channel. Both now follow the order that was drawn.
 `TestTheOrderDecidesEverySourceOfChance` failed before that.
+
+| Trial, on four cores | Traces |
+|---|---|
+| Ten runs of the 116 tests that take under 3 s, and of two with random clusters. They had one to four cores, and up to five runs shared those | All 243 equal in each |
+| Two runs of the 137 tests that take under 12 s, the second with nine processes at once | All 307 equal |
+| Two runs at once of the 18 longest, with 5 seeds for 100, one of them in a clone at another path | All 46 equal |
+
+Ten runs of the whole set were not made. `make test-simulated` ends with a checksum of its traces, by which they can be compared.
 
 **What it cannot do.** It never preempts, so the race detector, the real processes and a quarter of the soak's simulations keep the ordinary runtime.
 A walk over a map with more than eight pointers as keys still follows addresses, so code must sort what it takes from one. Maps hash differently on another
