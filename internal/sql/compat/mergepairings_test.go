@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -190,4 +192,104 @@ func TestABadPairingChangesNothing(t *testing.T) {
 		assert.Contains(t, conn.Ask("CALL dolt_"+call), answer, call)
 		assert.Equal(t, head, conn.Ask("SELECT hashof('HEAD')"), call)
 	}
+}
+
+func TestAnEditToTheDefaultOfAColumnThatBothSidesMovedIsNotLost(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, key := range []string{"PRIMARY KEY", "NOT NULL UNIQUE"} {
+		base := steps("CREATE TABLE t (id INT "+key+", a INT, b INT)", pairs[1])
+		for value, declaration := range map[string]string{"NULL": "INT", "0": "INT DEFAULT 0"} {
+			moved := slices.Concat(steps("ALTER TABLE t ADD c "+declaration), bMovedToC[1:])
+			for _, edited := range [][]string{
+				slices.Concat(steps("UPDATE t SET a = 11, b = "+value+" WHERE id = 1"), moved),
+				slices.Concat(moved, steps("UPDATE t SET a = 11, c = "+value+" WHERE id = 1")),
+			} {
+				forked{one: moved, other: edited, clash: "'--column=t.b=c'"}.check(t, server, base...)
+				conn := migratedAndEdited(t, server, base, moved, edited...)
+				conn.Must(t, "CALL dolt_merge('edit', '--column=t.b=c')")
+				assert.Equal(t, "1,11,"+value+"; 2,30,40", conn.Ask("SELECT * FROM t ORDER BY id"))
+			}
+			forked{one: moved, other: append(slices.Clone(moved), newPair), rows: "1,10,20; 2,30,40; 3,50,60"}.check(t, server, base...)
+		}
+	}
+}
+
+func TestTheMigratedSideCannotWinAwayANewRowThatItNeverHad(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, way := range [][2]string{{"USE db", "CALL dolt_merge('edit', '--ours'"}, {"USE `db/edit`", "CALL dolt_merge('main', '--theirs'"}} {
+		conn := migratedAndEdited(t, server, pairs, steps("ALTER TABLE t DROP b", "ALTER TABLE t ADD b INT"), newPair)
+		conn.Must(t, way[0])
+		assert.Contains(t, conn.Ask(way[1]+")"), "let the side with the row win", way)
+
+		conn = migratedAndEdited(t, server, pairs, bMovedToC, newPair)
+		conn.Must(t, way[0])
+		assert.Contains(t, conn.Ask(way[1]+")"), "'--column=t.b=c'", way)
+		conn.Must(t, way[1]+", '--column=t.b=c')")
+		assert.Equal(t, "3,50,60", conn.Ask("SELECT * FROM t WHERE id = 3"), way)
+	}
+}
+
+func TestANullInALostColumnDoesNotBecomeADefault(t *testing.T) {
+	server, moved := compattest.Ours(t), slices.Concat(steps("ALTER TABLE t ADD c INT DEFAULT 5"), bMovedToC[1:])
+	const newRow = "INSERT INTO t VALUES (3, 50, NULL)"
+	forked{one: moved, other: steps(newRow), clash: "'--column=t.b=c'"}.checkByEachRoute(t, server, pairs...)
+	for flag, row := range map[string]string{"t.b=c": "3,50,NULL", "t.b=": "3,50,5"} {
+		conn := migratedAndEdited(t, server, pairs, moved, newRow)
+		conn.Must(t, "CALL dolt_merge('edit', '--column="+flag+"')")
+		assert.Equal(t, row, conn.Ask("SELECT * FROM t WHERE id = 3"))
+	}
+}
+
+func TestAGeneratedColumnThatWasCopiedToAPlainOneLosesNoValue(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, kind := range []string{"STORED", "VIRTUAL"} {
+		base := steps("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT AS (a + 1) "+kind+")", "INSERT INTO t (id, a) VALUES (1, 10)")
+		for write, rows := range map[string]string{
+			"INSERT INTO t (id, a) VALUES (2, 20)": "1,10,11; 2,20,21",
+			"UPDATE t SET a = 20":                  "1,20,21",
+		} {
+			forked{one: bMovedToC, other: steps(write), clash: "'--column=t.b=c'"}.check(t, server, base...)
+			conn := migratedAndEdited(t, server, base, bMovedToC, write)
+			conn.Must(t, "CALL dolt_merge('edit', '--column=t.b=c')")
+			assert.Equal(t, rows, conn.Ask("SELECT * FROM t"), kind)
+		}
+	}
+}
+
+func TestEditsOfAColumnThatBothSidesAddedMergeOnceTheirDropIsStated(t *testing.T) {
+	const add, drop = "ALTER TABLE t ADD c INT", "ALTER TABLE t DROP b"
+	conn := migratedAndEdited(t, compattest.Ours(t), pairs, steps(add, "UPDATE t SET c = 1 WHERE id = 1", drop),
+		add, "UPDATE t SET c = b WHERE id = 2", drop)
+	conn.Must(t, "CALL dolt_merge('edit', '--column=t.b=')")
+	assert.Equal(t, "1,10,1; 2,30,40", conn.Ask("SELECT * FROM t"))
+}
+
+func TestAnEditToNullIsNotLostInANamesakeThatIsNullToo(t *testing.T) {
+	server := compattest.Ours(t)
+	base, cleared := steps(pairs[0], "INSERT INTO t VALUES (1, NULL, 20)"), "UPDATE t SET b = NULL"
+	for _, added := range []string{"ADD x INT, ADD y INT", "ADD y INT, ADD x INT"} {
+		exchanged := steps("ALTER TABLE t "+added, "UPDATE t SET x = b, y = a", "ALTER TABLE t DROP a, DROP b",
+			"ALTER TABLE t RENAME COLUMN x TO a", "ALTER TABLE t RENAME COLUMN y TO b")
+		forked{one: exchanged, other: steps(cleared), clash: "'--column=t.b=a'"}.check(t, server, base...)
+		conn := migratedAndEdited(t, server, base, exchanged, cleared)
+		conn.Must(t, "CALL dolt_merge('edit', '--column=t.b=a', '--column=t.a=b')")
+		assert.Equal(t, "1,NULL,NULL", conn.Ask("SELECT * FROM t"))
+	}
+}
+
+func TestANewRowKeepsAValueThatWasCopiedIntoAnOlderColumn(t *testing.T) {
+	conn := migratedAndEdited(t, compattest.Ours(t), slices.Concat(pairs, bMovedToC[:1]), bMovedToC[1:], "INSERT INTO t VALUES (3, 50, 60, NULL)")
+	answer := conn.Ask("CALL dolt_merge('edit')") + "; c is " + conn.Ask("SELECT c FROM t WHERE id = 3")
+	knownbug.Open(t, "copy-into-older-column-loses-value", "c is NULL", func(t require.TestingT) {
+		assert.Regexp(t, "merge refused|c is 60", answer)
+	})
+}
+
+func TestAnEditToNullSurvivesACopyThereAndBackOnBothSides(t *testing.T) {
+	andBack := slices.Concat(bMovedToC, steps("ALTER TABLE t ADD b INT", "UPDATE t SET b = c", "ALTER TABLE t DROP c"))
+	conn := migratedAndEdited(t, compattest.Ours(t), pairs, andBack, slices.Concat(steps("UPDATE t SET b = NULL WHERE id = 1"), andBack)...)
+	answer := conn.Ask("CALL dolt_merge('edit')") + "; b is " + conn.Ask("SELECT b FROM t WHERE id = 1")
+	knownbug.Open(t, "copy-back-on-both-sides-loses-edit", "b is 20", func(t require.TestingT) {
+		assert.Regexp(t, "merge refused|b is NULL", answer)
+	})
 }

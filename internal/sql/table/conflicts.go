@@ -57,6 +57,7 @@ func (c Choices) Merge(ctx *sql.Context, store Store, branches Branches) (Merged
 
 // settle takes a change of theirs that clashes, and returns our row and the winner's.
 func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row, winner Side) (ours, won layout.Row, err error) {
+	added := theirs
 	if base, theirs, err = r.convertBoth(ctx, base, theirs); err != nil {
 		return ours, won, err
 	}
@@ -75,8 +76,10 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row, winner Sid
 		err = r.checkWinnable(ctx, loser, base, lost)
 	}
 	if err == nil && !base.Exists() && !won.Exists() {
-		if err = r.refuseValuesIn(ctx, r.byUs.emptied, base, lost, won, ""); isConflict(err) {
+		if err = r.refuseValuesIn(ctx, slices.Concat(r.byUs.emptied, r.byUs.replaced), base, lost, won, ""); isConflict(err) {
 			err = errDoubtedNewRow
+		} else if err == nil { // the winner has never had the row, so it has no say in whether that stays
+			err = r.refuseUnplaced(ctx, base, added)
 		}
 	}
 	if err == nil && won.Exists() && !sameRow(won, ours) {

@@ -48,6 +48,7 @@ func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
 	}
 	if err == nil && r.theirs.layout.ID != r.base.layout.ID {
 		err = r.migrateBase(ctx)
+		r.byUs.unplaced, r.byThem.unplaced = nil, nil // their rows have none of the lost columns
 	}
 	if err == nil && r.bothPassed {
 		err = r.forgetOldRows(ctx)
@@ -82,6 +83,7 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 		was := sameColumn(theirs, i, from.layout)
 		return was < 0 || theirs.Columns[i].Generated || !losesValues(&from.layout.Columns[was], &theirs.Columns[i])
 	})
+	r.standIn = findStandIn(r.ours, r.ours, r.theirs) // the base is to have their layout
 	err = r.rewriteBase(ctx, r.theirs.layout, func(to *coder, row layout.Row) (layout.Row, error) {
 		var migrated layout.Row
 		values, err := convertValues(ctx, from, start, row, nil)
@@ -92,6 +94,9 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 			return r.refitted(ctx, row, err)
 		} else if err == nil && len(narrowed) > 0 {
 			err = r.refuseRoundedEdits(ctx, from, to, narrowed, row, migrated)
+		}
+		if err == nil {
+			err = r.refuseHiddenEdits(ctx, to, row, migrated)
 		}
 		return migrated, err
 	})

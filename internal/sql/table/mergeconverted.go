@@ -18,7 +18,7 @@ func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_,
 		if base.Exists() {
 			err = r.refuseDroppedEdit(ctx, coder, base, theirs)
 		} else {
-			err = cmp.Or(r.refuseDoubtfulLoss(theirs), r.refuseUnplaced(theirs))
+			err = r.refuseDoubtfulLoss(theirs)
 		}
 	}
 	if err != nil {

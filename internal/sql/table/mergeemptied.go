@@ -11,8 +11,8 @@ import (
 // A merge visits the rows that theirs has changed. If theirs may have dropped a column and added it again, the rows that
 // only ours has changed can clash too.
 
-// errDoubtedNewRow denies the win to the side that has emptied a column. That may have been a plain UPDATE, and the side
-// has never had the row, let alone deleted it.
+// errDoubtedNewRow denies the win to the side that has emptied or replaced a column. It has never had the row, let alone
+// deleted it.
 const errDoubtedNewRow rowClash = "one side added it with a value in a column that the other may have dropped and added again; " +
 	"clear that value, or let the side with the row win"
 

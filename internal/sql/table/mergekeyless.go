@@ -61,15 +61,20 @@ func tagsOf(l *layout.Layout, index *layout.Index) (tags []uint64) {
 
 // namesake finds the row of a side that has the same values in the stand-in as a row in that side's layout.
 // named is false if there is no stand-in.
-func (r *rowMerger) namesake(
-	ctx *sql.Context, side *contents, row layout.Row,
+func (r *rowMerger) namesake(ctx *sql.Context, side *contents, row layout.Row) (found layout.Row, named bool, _ error) {
+	return r.namesakeBy(ctx, cmp.Or(r.coders[side.layout], r.writer.coder), side, row)
+}
+
+// namesakeBy takes a coder of the side's layout.
+func (r *rowMerger) namesakeBy(
+	ctx *sql.Context, coder *coder, side *contents, row layout.Row,
 ) (found layout.Row, named bool, _ error) {
 	if r.standIn == nil {
 		return found, false, nil
 	}
 	at := r.standIn[side]
 	index := side.layout.Indexes[at]
-	key, err := cmp.Or(r.coders[side.layout], r.writer.coder).IndexKey(ctx, index, row, nil)
+	key, err := coder.IndexKey(ctx, index, row, nil)
 	if err != nil {
 		return found, false, err
 	}

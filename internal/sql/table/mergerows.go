@@ -281,7 +281,7 @@ func sameRow(a, b layout.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.E
 
 // resolve takes one of their changes, and returns our row and what it is to become.
 func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, merged layout.Row, err error) {
-	converted := len(r.coders) > 0
+	converted, was, is := len(r.coders) > 0, base, theirs
 	if converted {
 		if base, theirs, err = r.convertChange(ctx, base, theirs); err != nil {
 			return ours, merged, err
@@ -291,7 +291,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err != nil {
 		return ours, merged, err
 	}
-	if err := r.refuseOldValues(ctx, base, ours, theirs); err != nil {
+	if err := cmp.Or(r.refuseOldValues(ctx, base, ours, theirs), r.refuseUnplaced(ctx, was, is)); err != nil {
 		return ours, merged, err
 	}
 	if base, theirs, err = r.withoutOldValues(ctx, base, theirs); err != nil {

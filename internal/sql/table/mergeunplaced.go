@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -98,14 +99,91 @@ func (k *kinship) findUnplaced() {
 	}
 }
 
-// refuseUnplaced takes a new row of theirs, which has the layout of the base.
-func (r *rowMerger) refuseUnplaced(theirs layout.Row) error {
+// possibleHomes lists the columns of ours in which the values of an unplaced column may live on.
+func (r *rowMerger) possibleHomes() []int {
+	l := r.ours.layout
+	return slices.DeleteFunc(allColumns(l), func(at int) bool { return !r.byUs.isGained(at) || l.Columns[at].Generated })
+}
+
+// refuseUnplaced takes a change of theirs, in the layout of the base. A new row's NULL is a value too where a default
+// would take its place, and so is a formula's result where a plain column may have stored it.
+func (r *rowMerger) refuseUnplaced(ctx *sql.Context, base, theirs layout.Row) error {
+	if len(r.byUs.unplaced) == 0 || !theirs.Exists() {
+		return nil
+	}
+	homes := r.possibleHomes()
+	wouldFillNull := slices.ContainsFunc(homes, func(at int) bool {
+		home := &r.ours.layout.Columns[at]
+		return home.Nullable && startOf(home) != nullDefault
+	})
 	for _, at := range r.byUs.unplaced {
-		if column := &r.theirs.layout.Columns[at]; !column.Generated && theirs.At(column.Place) != nil {
+		column := &r.theirs.layout.Columns[at]
+		switch {
+		case column.SystemHidden || column.Generated && len(homes) == 0:
+		case base.Exists():
+			if kept, err := r.keepsValue(ctx, at, base, theirs); err != nil || !kept {
+				return cmp.Or(err, error(r.lostValueClash(column)))
+			}
+		case column.Generated || wouldFillNull || theirs.At(column.Place) != nil:
 			return r.lostValueClash(column)
 		}
 	}
 	return nil
+}
+
+// keepsValue takes an edit of theirs and a column, which may be virtual.
+func (r *rowMerger) keepsValue(ctx *sql.Context, at int, base, theirs layout.Row) (bool, error) {
+	coder := cmp.Or(r.coders[r.theirs.layout], r.writer.coder)
+	if !r.theirs.layout.Columns[at].Virtual {
+		return coder.Same(ctx, at, base, theirs)
+	}
+	was, wasErr := coder.Decode(ctx, base)
+	is, isErr := coder.Decode(ctx, theirs)
+	if err := cmp.Or(wasErr, isErr); err != nil {
+		return false, err
+	}
+	return isSameValue(ctx, was[at], is[at]), nil
+}
+
+// refuseHiddenEdits is for a column that both sides have lost. It takes a row of the base, and the same with the defaults
+// of the columns that both have gained. If one of those began as a copy, a side that has set it to its default would seem
+// to have left it alone. So the sides must not differ there.
+func (r *rowMerger) refuseHiddenEdits(ctx *sql.Context, to *coder, row, migrated layout.Row) error {
+	for _, source := range r.byUs.unplaced {
+		lost := &r.base.layout.Columns[source]
+		for _, at := range r.possibleHomes() {
+			home := &r.ours.layout.Columns[at]
+			isNullInBoth := !lost.Generated && row.At(lost.Place) == nil && migrated.At(home.Place) == nil
+			if isNullInBoth || lost.SystemHidden || home.Name == lost.Name { // joinReplacements has judged a namesake
+				continue
+			}
+			if mayHide, err := r.mayHideEdit(ctx, to, at, migrated); err != nil {
+				return err
+			} else if mayHide {
+				return rowClash(fmt.Sprintf("both sides dropped %s and may have put %s in its place, where they may differ in row %s%s",
+					lost.Name, home.Name, r.root.describeRow(ctx, r.name, r.base.layout, row), r.advice[lost.Tag]))
+			}
+		}
+	}
+	return nil
+}
+
+// mayHideEdit reports whether both sides may still have a migrated row of the base, and just one has its value in a column.
+func (r *rowMerger) mayHideEdit(ctx *sql.Context, to *coder, at int, migrated layout.Row) (bool, error) {
+	var looksUntouched [2]bool
+	for i, side := range []*contents{r.ours, r.theirs} {
+		row, named, err := r.namesakeBy(ctx, to, side, migrated)
+		if !named && err == nil {
+			row, err = side.maps[0].Find(ctx, &r.root.storage, side.layout.Primary, migrated.Key)
+		}
+		if err == nil && row.Exists() {
+			looksUntouched[i], err = to.Same(ctx, at, row, migrated)
+		}
+		if isDeleted := !row.Exists() && (named || !side.layout.Keyless); err != nil || isDeleted {
+			return false, err
+		}
+	}
+	return looksUntouched[0] != looksUntouched[1], nil
 }
 
 func (r *rowMerger) lostValueClash(column *layout.Column) rowClash {
