@@ -21,7 +21,7 @@ func TestOnlyTheGoSourcesDecideTheOrder(t *testing.T) {
 		return order
 	}
 	plain := orderWith("README.md")
-	for _, name := range []string{"docs/a.md", "journal/a.go", "bin/a.go", "test/suite/orders.txt", "cmd/a/.#a.go"} {
+	for _, name := range []string{"docs/architecture.md", "journal/a.go", "bin/a.go", "test/suite/orders.txt", "cmd/a/.#a.go"} {
 		require.Equal(t, plain, orderWith(name), name)
 	}
 	for _, name := range []string{"go.mod", "cmd/a/a.go", "internal/b/b_test.go", "test/c/new.go"} {
