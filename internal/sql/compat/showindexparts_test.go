@@ -20,3 +20,10 @@ func TestAWholeColumnBesideAPrefixHasNoSubPart(t *testing.T) {
 	compattest.Run(t, []string{"CREATE TABLE t (n INT, s VARCHAR(9), KEY k (n, s(4)))"},
 		asked("SELECT sub_part FROM information_schema.statistics WHERE table_schema = 'db' ORDER BY seq_in_index", "NULL; 4"))
 }
+
+func TestASpatialIndexIsListedAsSpatial(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, p POINT NOT NULL SRID 4326, SPATIAL KEY s (p))"},
+		asked("SHOW INDEX FROM t WHERE Index_type = 'SPATIAL'", "t,1,s,1,p,A,0,32,NULL,,SPATIAL,,,YES,NULL"),
+		asked("SELECT index_type, sub_part FROM information_schema.statistics WHERE table_schema = 'db' ORDER BY non_unique",
+			"BTREE,NULL; SPATIAL,32"))
+}

@@ -144,12 +144,21 @@ func (ix *index) IsSpatial() bool       { return ix.index.Spatial }
 func (ix *index) IsFullText() bool      { return ix.index.FullText }
 func (ix *index) IsVector() bool        { return ix.index.Vector }
 func (ix *index) Comment() string       { return ix.index.Comment }
-func (ix *index) IndexType() string     { return "BTREE" }
 func (ix *index) IsGenerated() bool     { return false }
 
 func (ix *index) PrefixLengths() []uint16                                       { return ix.index.PrefixLengths }
 func (ix *index) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType { return ix.columns }
 func (ix *index) CanSupportOrderBy(sql.Expression) bool                         { return false }
+
+func (ix *index) IndexType() string {
+	switch {
+	case ix.index.Spatial:
+		return "SPATIAL"
+	case ix.index.FullText:
+		return "FULLTEXT"
+	}
+	return "BTREE"
+}
 
 func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool {
 	return !ix.index.FullText && !ix.index.MayBeMistyped

@@ -17,6 +17,9 @@ func IndexParts() hook.Correction {
 	return hook.Correction{Name: "showindexparts", Iterator: completeShownIndexes}
 }
 
+// boxBytes is the Sub_part of a spatial index, whose keys in MySQL are four doubles.
+const boxBytes int64 = 32
+
 // showingIndexes is the key that marks a context in which the engine's own SHOW INDEX is wanted.
 type showingIndexes struct{}
 
@@ -48,6 +51,8 @@ func completeShownIndexes(
 		}
 		if lengths := index.PrefixLengths(); part < len(lengths) && lengths[part] > 0 {
 			shown[subPart] = int64(lengths[part])
+		} else if index.IsSpatial() {
+			shown[subPart] = boxBytes
 		}
 	}
 	return sql.RowsToRowIter(rows...), nil
@@ -57,13 +62,16 @@ func completeShownIndexes(
 func NewStatistics() sql.Table {
 	listing := information_schema.NewDefaultStats()
 	list, subPart := listing.Reader, listing.TableSchema.IndexOfColName("sub_part")
+	indexType := listing.TableSchema.IndexOfColName("index_type")
 	listing.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
 		rows, err := list(ctx, catalog)
 		if err != nil {
 			return nil, err
 		}
 		return &plantree.Filtered{RowIter: rows, Keep: func(ctx *sql.Context, row sql.Row) (bool, error) {
-			if row[subPart] == int64(0) {
+			if row[indexType] == "SPATIAL" {
+				row[subPart] = boxBytes
+			} else if row[subPart] == int64(0) {
 				row[subPart] = nil
 			}
 			return true, markDescending(ctx, catalog, row)
