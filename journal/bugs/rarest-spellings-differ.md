@@ -25,13 +25,19 @@ The plain shape keeps its answer. For the others, the optimizer's choice would h
 - `WHERE id = 1 AND d IN (SELECT s ...)` cut the time, and MySQL does not: a key's row is a constant to it. Any `=` of a constant in or beside the `IN` now
   counts as that, so some queries that had MySQL's answer are refused too.
 
-It left three that differ, in queries too: a plain join of a `DATE` with a text of such a constant row, `j->>'$.n' BETWEEN` a `BIGINT` beyond 2^53, which MySQL rounds, and
-`COALESCE` of documents in a `BETWEEN`, where MySQL reads `"15"` as 0. And an odd number of bytes beside UTF-16 is padded, where MySQL has error 3854.
+It left four, which were then closed:
+
+| Case | MySQL | Here |
+|---|---|---|
+| A plain join of a `DATE` with a text of such a constant row | no row by `q.id = 1`, and one by `q.id + 0 = 1` | the row under every plan, as the manual says |
+| `j->>'$.n' BETWEEN` a `BIGINT` beyond 2^53 | rounds both to doubles, as for any text | exact, as the manual says |
+| `COALESCE` or `IFNULL` of documents in a `BETWEEN` of numbers | reads the document's text, so `"15"` is 0. `IF` and `CASE` give 15 | as MySQL. A new formula gets error 1235. In arithmetic and casts it stays 15, which the manual lists |
+| An odd number of bytes beside UTF-16 | error 3854, but fills up a constant, except in `TRIM`, `SUBSTRING_INDEX` and a row's `IN` | as MySQL |
 
 **What else stays** is one value with fewer digits: a `FLOAT` in `GROUP_CONCAT` of a subquery or in a `UNION` with a text, and `.000000` after a parameter's time.
 [The manual](../../docs/reference/types.md#values-that-are-spelled-differently) lists those.
 
-**Test.** The three of `internal/sql/compat/rarecomparisons_test.go`, which failed before, and whose answers are MySQL 9.6's. `TestKindsAreComparedAsInMySQL` had asked MySQL in only one of several
+**Test.** Those of `internal/sql/compat/rarecomparisons_test.go`. Two pin the documented differences. The others failed before, and their answers are MySQL 9.6's. `TestKindsAreComparedAsInMySQL` had asked MySQL in only one of several
 ways, and so demanded the wrong answer in four cases. It now demands the refusal there.
 
 **Cost.** A dump of an older table with one of the refused formulas loads only after the cast that the error names. `CREATE TABLE ... LIKE` it is refused too. The table itself opens, and can be altered and merged.

@@ -69,3 +69,50 @@ func TestANewFormulaHasNoDocumentBetweenBigints(t *testing.T) {
 			Query: "SELECT v, w FROM t", Want: "1,1",
 		})
 }
+
+func TestCoalescedDocumentsAreBetweenNumbersByTheirText(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, j JSON, i INT DEFAULT 20, f DOUBLE DEFAULT 20)",
+		`INSERT INTO t (id, j) VALUES (1, '{"n": "15"}'), (2, '{"n": 15}'), (3, '{"n": true}'), (4, NULL)`,
+	},
+		asked("SELECT COALESCE(j->'$.n', j) BETWEEN 1 AND i, IFNULL(j->'$.n', j) NOT BETWEEN 1 AND f FROM t ORDER BY id",
+			"0,1; 1,0; 0,1; NULL,NULL"),
+		asked("SELECT id FROM t WHERE 5 BETWEEN COALESCE(j->'$.n', j) AND j->'$.n'", "1"),
+		asked("SELECT IF(id, j->'$.n', j) BETWEEN 1 AND i FROM t ORDER BY id", "1; 1; 1; NULL"),
+		unsupported("ALTER TABLE t ADD v INT AS (COALESCE(j->'$.n', j) BETWEEN 1 AND i)"),
+		unsupported("ALTER TABLE t ADD CHECK (IFNULL(j->'$.n', j) BETWEEN 0 AND f)"))
+}
+
+func TestHalfACodeUnitIsFilledUpOnlyWhereMySQLDoes(t *testing.T) {
+	cases := []compattest.Case{
+		asked("SELECT FIELD(u, x'e9'), REPLACE(u, UNHEX('e9'), 'a'), u = x'e9', HEX(LPAD(u, 2, x'41')) FROM t", "1,a,1,004100E9"),
+		asked("SELECT FIELD(u, even), TRIM(even FROM u), FIELD(odd, u), TRIM(NULLIF(odd, odd) FROM u) FROM t", "1,,0,NULL"),
+	}
+	for _, call := range []string{
+		"FIELD(u, odd)", "REPLACE(u, odd, '')", "TRIM(odd FROM u)", "SUBSTRING_INDEX(u, odd, 1)", "(u, 1) IN ((odd, 1), (odd, 2))",
+		"LPAD(u, 2, odd)", "TRIM(x'e9' FROM u)", "SUBSTRING_INDEX(u, x'e9', 1)", "(u, 1) IN ((x'e9', 1), (x'e9', 2))", "FIELD(w, even)",
+	} {
+		cases = append(cases, asked("SELECT "+call+" FROM t", "error: 3854"))
+	}
+	compattest.Run(t, []string{
+		"CREATE TABLE t (odd VARBINARY(9), even VARBINARY(9), u VARCHAR(9) CHARACTER SET utf16, w VARCHAR(9) CHARACTER SET utf32)",
+		"INSERT INTO t VALUES (x'e9', x'00e9', 'é', 'é')",
+	}, cases...)
+}
+
+func TestADateJoinsATextByItsDayUnderEveryPlan(t *testing.T) {
+	const join = "SELECT p.id FROM t p JOIN t q ON p.d = q.s"
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(30), d DATE)",
+		"INSERT INTO t VALUES (1, '2024-01-02 10:00:00', '2024-01-02'), (2, '2024-01-05', '2024-01-07')",
+	},
+		asked(join+" WHERE q.id + 0 = 1", "1"),
+		compattest.Case{Query: "SELECT COUNT(*) FROM (" + join + " WHERE q.id = 1) found", Want: "1", MySQLs: "0"})
+}
+
+func TestATextOfDigitsIsNotRoundedBesideABigint(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (j JSON, b BIGINT, v INT AS (j->>'$.n' BETWEEN 1 AND b))",
+		`INSERT INTO t (j, b) VALUES ('{"n": 9007199254740993}', 9007199254740992)`,
+	}, compattest.Case{Query: "SELECT j->>'$.n' BETWEEN 1 AND b, j->>'$.n' <= b, v FROM t", Want: "0,0,0", MySQLs: "1,1,1"})
+}

@@ -94,15 +94,15 @@ func Decoded(data string, charset sql.CharacterSetID) (text string, valid bool) 
 	if charset == sql.CharacterSet_utf8mb4 || charset.Encoder() == nil {
 		return data, utf8.ValidString(data)
 	}
-	if unit := codeUnits[charset]; unit > 0 { // MySQL fills up the first, as it would a number
+	if unit := CodeUnits[charset]; unit > 0 { // MySQL fills up the first, as it would a number
 		data = strings.Repeat("\x00", (unit-len(data)%unit)%unit) + data
 	}
 	decoded, valid := charset.Encoder().Decode([]byte(data))
 	return string(decoded), valid && utf8.Valid(decoded)
 }
 
-// codeUnits has the bytes of the shortest character, where those are several.
-var codeUnits = map[sql.CharacterSetID]int{sql.CharacterSet_utf16: 2, sql.CharacterSet_utf32: 4}
+// CodeUnits has the bytes of the shortest character, where those are several.
+var CodeUnits = map[sql.CharacterSetID]int{sql.CharacterSet_utf16: 2, sql.CharacterSet_utf32: 4}
 
 // floatDigits is how many digits MySQL shows of a FLOAT.
 const floatDigits = 6

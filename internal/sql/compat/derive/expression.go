@@ -149,6 +149,7 @@ func (p *pass) compare(op operation, operands []*operand) error {
 	}
 	common, err := p.settle(op.name, true, deciding)
 	if err == nil {
+		demandWholeUnits(p.ctx, op, texts[len(deciding):], common.collation.CharacterSet())
 		p.pinAll(texts, common, true)
 		p.tell(op.name, texts, common.collation)
 	}
@@ -185,6 +186,7 @@ func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
 		common = claim{p.connection, coercible}
 	}
 	p.pinAll(p.textsAmong(operation{readsAsText: true}, op.sources), common, false)
+	demandWholeUnits(p.ctx, op, op.pieces, common.collation.CharacterSet())
 	p.pinAll(slices.DeleteFunc(slices.Clone(op.pieces), func(o *operand) bool { return o.typ == nil || !scalar.IsBytes(o.typ) }),
 		common, false)
 	return &common, nil

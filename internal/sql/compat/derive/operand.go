@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -153,17 +154,41 @@ func (o *operand) castToBytes() {
 
 // textOf reads a value that is not NULL as a text of a collation.
 func textOf(ctx *sql.Context, value any, typ sql.Type, collation sql.CollationID) (string, error) {
-	const erCannotConvertString = 3854
 	data, err := coerce.Text(ctx, value, typ)
 	if err != nil || !scalar.IsBytes(typ) {
 		return data, err
 	}
 	text, valid := coerce.Decoded(data, collation.CharacterSet())
 	if !valid {
-		return "", mysql.NewSQLError(erCannotConvertString, mysql.SSUnknownSQLState,
-			"Cannot convert string %+.16q from binary to %s", data, collation.CharacterSet().Name())
+		return "", cannotConvert(data, collation.CharacterSet())
 	}
 	return text, nil
+}
+
+func cannotConvert(data string, to sql.CharacterSetID) error {
+	const erCannotConvertString = 3854
+	return mysql.NewSQLError(erCannotConvertString, mysql.SSUnknownSQLState, "Cannot convert string %+.16q from binary to %s", data, to.Name())
+}
+
+// demandWholeUnits is for bytes that have no say in an operation's character set. MySQL fills up part of a code unit only
+// in a constant, and in some operations not even there.
+func demandWholeUnits(ctx *sql.Context, op operation, operands []*operand, charset sql.CharacterSetID) {
+	unit := coerce.CodeUnits[charset]
+	for _, o := range operands {
+		if unit == 0 || o.typ == nil || !scalar.IsBytes(o.typ) || o.coercibility >= coercible && op.fillsUpConstants() {
+			continue
+		}
+		o.replace(functions.Formula{
+			Names: "whole_units", Fewest: 1, Most: 1, Result: functions.AlwaysOf(o.typ),
+			Evaluate: func(c *functions.Evaluation) (any, error) {
+				data, err := coerce.Text(c.Ctx, c.Args[0].Value, c.Args[0].Typ)
+				if err == nil && len(data)%unit != 0 {
+					err = cannotConvert(data, charset)
+				}
+				return []byte(data), err
+			},
+		}.Of(ctx, o.Expression))
+	}
 }
 
 // reassemble puts the values of a row, which may have been pinned, back in their place.

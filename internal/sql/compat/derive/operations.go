@@ -30,6 +30,10 @@ type operation struct {
 	firstDecides bool
 }
 
+func (op operation) fillsUpConstants() bool {
+	return op.name != "in" && op.name != "substring_index" && !strings.HasPrefix(op.name, functions.TrimFunction)
+}
+
 const unionName = "UNION"
 
 func operationOf(e sql.Expression, operands []*operand) operation {

@@ -125,6 +125,10 @@ func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Express
 			"CAST the value to a DECIMAL, or say >= and <=")
 	}
 	for i, operand := range operands {
+		if IsCoalescedDocument(ctx, operand) {
+			return nil, hook.Unsupported("a formula or a check cannot have COALESCE or IFNULL of JSON values in a BETWEEN of numbers; " +
+				"take their texts with ->>")
+		}
 		if isMisread(operand) {
 			if operands[i], err = BuiltIn(ctx, Operators[sqlparser.PlusStr].Names, operand, whole(0)); err != nil {
 				return nil, err
@@ -132,6 +136,11 @@ func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Express
 		}
 	}
 	return between.WithChildren(ctx, operands...)
+}
+
+// IsCoalescedDocument picks the documents of which MySQL makes a number by way of their text, so that "15" with its quotes is 0.
+func IsCoalescedDocument(ctx *sql.Context, e sql.Expression) bool {
+	return isCallOf(e, "coalesce", "ifnull") && types.IsJSON(e.Type(ctx))
 }
 
 // winsAsBytes picks the bytes of a column or a cast, which do not yield to a text.

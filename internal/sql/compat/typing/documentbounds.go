@@ -35,7 +35,12 @@ func boundDocuments(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 		return e, transform.SameTree, nil
 	}
 	between, isBetween := e.(*expression.Between)
+	coalesced := slices.IndexFunc(operands, func(operand sql.Expression) bool { return functions.IsCoalescedDocument(ctx, operand) })
 	switch {
+	case isBetween && has(types.IsNumber) && coalesced >= 0:
+		operands[coalesced] = scalar.CastTo(scalar.CastTo(operands[coalesced], types.LongText), types.Float64)
+		e, _, err := boundDocuments(ctx, expression.NewBetween(operands[0], operands[1], operands[2]))
+		return e, transform.NewTree, err
 	case isBetween && has(types.IsFloat):
 		return castChildren(ctx, e, len(operands), types.IsJSON, types.Float64)
 	case isBetween && has(types.IsNumber):
