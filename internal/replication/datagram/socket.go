@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	maxTrain, maxCars = 65_000, 64
 	// trainsPerRead is the most that one system call receives.
 	trainsPerRead = 16
+	// notesPerTrain has room for the control messages that give a train's size, time and destination.
+	notesPerTrain = 128
 )
 
 // A train is datagrams back to back, which pass through the kernel as one. All but the last have the same size.
@@ -38,11 +41,29 @@ func (t train) takes(size int) bool {
 // socket is UDP, or a simulation of it.
 type socket interface {
 	// receive waits for some trains, and lends each to take with the time at which it reached this machine.
+	// What is sent to from leaves by the address that the train came to.
 	receive(take func(t train, from net.Addr, arrival time.Time)) error
 	// send loses what the kernel refuses.
 	send(to net.Addr, trains ...train)
 	LocalAddr() net.Addr
 	Close() error
+}
+
+// wayBack is a peer, with the address of this machine that it has called. A socket that listens on all of them would
+// answer from the one that its routes prefer, which the peer's firewall does not expect.
+type wayBack struct {
+	net.Addr
+	called netip.Addr
+}
+
+func (w wayBack) String() string { return w.Addr.String() + " at " + w.called.String() }
+
+// sourceNote is the control message that sets the source. It names no interface, so the routes still choose that.
+func (w wayBack) sourceNote() []byte {
+	if called := w.called.Unmap(); called.Is4() {
+		return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: called.As4()})
+	}
+	return unix.PktInfo6(&unix.Inet6Pktinfo{Addr: w.called.As16()})
 }
 
 type udpSocket struct {
@@ -60,7 +81,11 @@ func listenUDP(address string) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	udp := conn.(*net.UDPConn)
+	return newUDPSocket(conn.(*net.UDPConn))
+}
+
+// newUDPSocket closes udp if it fails.
+func newUDPSocket(udp *net.UDPConn) (*udpSocket, error) {
 	s := &udpSocket{PacketConn: ipv4.NewPacketConn(udp)}
 	raw, err := udp.SyscallConn()
 	if err == nil {
@@ -69,6 +94,11 @@ func listenUDP(address string) (*udpSocket, error) {
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
 			s.sendsTrains.Store(unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil)
+			// An IPv6 socket reports the destinations of IPv4 too.
+			if udp.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() &&
+				unix.SetsockoptInt(int(fd), unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1) != nil {
+				_ = unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_PKTINFO, 1)
+			}
 		})
 	}
 	if err := errors.Join(err, udp.SetReadBuffer(socketBuffer), udp.SetWriteBuffer(socketBuffer)); err != nil {
@@ -79,7 +109,7 @@ func listenUDP(address string) (*udpSocket, error) {
 
 func (s *udpSocket) receive(take func(train, net.Addr, time.Time)) error {
 	for len(s.inbox) < trainsPerRead {
-		s.inbox = append(s.inbox, ipv4.Message{Buffers: [][]byte{make([]byte, 64<<10)}, OOB: make([]byte, 64)})
+		s.inbox = append(s.inbox, ipv4.Message{Buffers: [][]byte{make([]byte, 64<<10)}, OOB: make([]byte, notesPerTrain)})
 	}
 	count, err := s.ReadBatch(s.inbox, 0)
 	if err != nil {
@@ -88,7 +118,7 @@ func (s *udpSocket) receive(take func(train, net.Addr, time.Time)) error {
 	now := time.Now()
 	s.stamps.advance(now, now.UnixNano())
 	for _, m := range s.inbox[:count] {
-		t, arrival := train{m.Buffers[0][:m.N], m.N}, now
+		t, from, arrival := train{m.Buffers[0][:m.N], m.N}, m.Addr, now
 		for notes := m.OOB[:m.NN]; len(notes) >= unix.SizeofCmsghdr; {
 			header, note, rest, _ := unix.ParseOneSocketControlMessage(notes) // after an error all three are empty
 			switch notes = rest; {
@@ -96,39 +126,58 @@ func (s *udpSocket) receive(take func(train, net.Addr, time.Time)) error {
 				t.size = int(binary.NativeEndian.Uint32(note))
 			case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS_NEW && len(note) == 16:
 				arrival = s.stamps.read(int64(binary.NativeEndian.Uint64(note)*1e9 + binary.NativeEndian.Uint64(note[8:])))
+			case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_PKTINFO && len(note) == unix.SizeofInet6Pktinfo:
+				from = wayBack{m.Addr, netip.AddrFrom16([16]byte(note))}
+			case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO && len(note) == unix.SizeofInet4Pktinfo:
+				from = wayBack{m.Addr, netip.AddrFrom4([4]byte(note[8:]))}
 			}
 		}
-		take(t, m.Addr, arrival)
+		take(t, from, arrival)
 	}
 	return nil
 }
 
 func (s *udpSocket) send(to net.Addr, trains ...train) {
+	var source []byte
+	if back, ok := to.(wayBack); ok {
+		to, source = back.Addr, back.sourceNote()
+	}
 	messages := make([]ipv4.Message, 0, len(trains))
 	for _, t := range trains {
 		if len(t.bytes) > t.size && s.sendsTrains.Load() {
-			messages = append(messages, ipv4.Message{Buffers: [][]byte{t.bytes}, OOB: segmentNote(t.size), Addr: to})
+			messages = append(messages, ipv4.Message{Buffers: [][]byte{t.bytes}, OOB: withSegmentNote(source, t.size), Addr: to})
 			continue
 		}
 		for datagram := range t.datagrams() {
-			messages = append(messages, ipv4.Message{Buffers: [][]byte{datagram}, Addr: to})
+			messages = append(messages, ipv4.Message{Buffers: [][]byte{datagram}, OOB: source, Addr: to})
 		}
 	}
 	for len(messages) > 0 {
 		sent, err := s.WriteBatch(messages, 0)
-		if messages[0].OOB != nil && (errors.Is(err, unix.EIO) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EMSGSIZE)) {
-			s.sendsTrains.Store(false) // the device computes no checksums, or its packets are too short
+		if len(messages[0].OOB) > len(source) && s.refusesTrains(err, to, source) {
+			s.sendsTrains.Store(false)
 		}
 		messages = messages[max(sent, 1):]
 	}
 }
 
-// segmentNote is the control message that has the kernel divide a train.
-func segmentNote(size int) []byte {
+// refusesTrains reports whether a train failed since the device computes no checksums, or its packets are too short.
+// A source that has left the machine gives EINVAL too, but then an empty datagram, which the peer ignores, fails as well.
+func (s *udpSocket) refusesTrains(err error, to net.Addr, source []byte) bool {
+	if errors.Is(err, unix.EINVAL) {
+		_, err = s.WriteBatch([]ipv4.Message{{Buffers: [][]byte{{}}, OOB: source, Addr: to}}, 0)
+		return err == nil
+	}
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EMSGSIZE)
+}
+
+// withSegmentNote gives a copy of some control messages, and the one that has the kernel divide a train.
+func withSegmentNote(notes []byte, size int) []byte {
 	header := unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
 	header.SetLen(unix.CmsgLen(2))
-	note, _ := binary.Append(nil, binary.NativeEndian, header) // its size is fixed
-	return binary.NativeEndian.AppendUint16(note, uint16(size))
+	notes = append(make([]byte, 0, len(notes)+unix.CmsgLen(2)), notes...)
+	notes, _ = binary.Append(notes, binary.NativeEndian, header) // its size is fixed
+	return binary.NativeEndian.AppendUint16(notes, uint16(size))
 }
 
 // stamps turns the kernel's times of arrival, which are on the wall clock, into times on the monotonic one. They keep a
