@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/linequeue"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/node"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
@@ -80,6 +81,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 }
 
 func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.LevelVar, stderr *linequeue.Queue) error {
+	parallel.UseCrew()
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
 	interrupted, release := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)

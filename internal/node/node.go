@@ -143,7 +143,7 @@ func (n *Node) storeOptions() store.Options {
 	cfg := n.Config()
 	return store.Options{
 		Dir: cfg.Data, Cluster: n.credentials.Cluster, Format: serial.Format{}, Logger: n.logger,
-		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
+		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration, RecentBytes: cfg.RecentBytes(),
 		Repair: n.fetchToRepair, Archives: func() bool { return !n.config.Load().History.IsOff() },
 	}
 }

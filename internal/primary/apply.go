@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -116,6 +117,10 @@ func (a *applier) applyAll(ctx context.Context, entries []consensus.Committed) {
 		default:
 			outcomes = append(outcomes, o)
 		}
+	}
+	if len(entries) == 1 && a.prepared.count() == 1 {
+		// A lone entry's senders have just been woken. Its writer would run first, while they wait for another thread.
+		runtime.Gosched()
 	}
 	finish((*consensus.Core).Applied)
 	a.seat.applied.Raise()

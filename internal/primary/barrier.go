@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -104,6 +105,28 @@ func (rs *rounds) confirm(number, term uint64, position reflog.Position, unsaved
 		rs.timed, rs.quickest = rs.timed+1, min(rs.quickest, time.Since(r.began))
 		rs.proven, rs.waiting = r.began, rs.waiting[1:]
 		close(r.done)
+	}
+}
+
+// briefRound is far longer than a round between near voters takes, if a majority is there.
+const briefRound = 20 * time.Millisecond
+
+// passesSoon waits for a round, and reports whether it was confirmed before it was briefRound old. Round zero has passed.
+func (rs *rounds) passesSoon(number uint64) bool {
+	rs.mu.Lock()
+	var r *round
+	if i := slices.IndexFunc(rs.waiting, func(r *round) bool { return r.number == number }); i >= 0 {
+		r = rs.waiting[i]
+	}
+	rs.mu.Unlock()
+	if r == nil {
+		return true
+	}
+	select {
+	case <-r.done:
+		return true
+	case <-time.After(briefRound - time.Since(r.began)):
+		return false
 	}
 }
 

@@ -33,14 +33,16 @@ type chainLink struct {
 	earlier atomic.Pointer[chainLink]
 	landed  atomic.Bool
 	// placed is closed when the command has gone to the core or never will, and ended when its writer has an outcome.
-	placed, ended chan struct{}
-	// carried has the chunks of the bundle. It may be read once placed is closed.
+	packed, placed, ended chan struct{}
+	// carried has the chunks of the bundle. It may be read once packed is closed.
 	carried map[chunk.Addr]bool
 }
 
 // Chain implements repo.Sequencer.
 func (g sequencer) Chain(p *reflog.Proposal, staged repo.Stage, earlier repo.Link) repo.Link {
-	l := &chainLink{proposal: p, stage: staged.(*stage), placed: make(chan struct{}), ended: make(chan struct{})}
+	l := &chainLink{
+		proposal: p, stage: staged.(*stage), packed: make(chan struct{}), placed: make(chan struct{}), ended: make(chan struct{}),
+	}
 	if earlier != nil {
 		l.earlier.Store(earlier.(*chainLink))
 	}
@@ -59,10 +61,10 @@ func (l *chainLink) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return nil, chunk.Missing(addr)
 }
 
-// carries reports whether the chunk is in the bundle of a link up to this one, all of which have been placed.
+// carries reports whether the chunk is in the bundle of a link up to this one. It waits until they are packed.
 func (l *chainLink) carries(addr chunk.Addr) bool {
 	for ; l != nil && !l.landed.Load(); l = l.earlier.Load() {
-		if l.carried[addr] {
+		if <-l.packed; l.carried[addr] {
 			return true
 		}
 	}
@@ -73,24 +75,23 @@ func (l *chainLink) carries(addr chunk.Addr) bool {
 func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err error) {
 	place := sync.OnceFunc(func() { close(l.placed) })
 	earlier := l.earlier.Load()
+	inTurn := order{placed: place}
+	if earlier != nil {
+		inTurn.after = earlier.placed
+	}
 	defer func() {
 		if position != 0 {
 			l.landed.Store(true)
 			l.earlier.Store(nil)
 		}
-		if earlier != nil {
-			<-earlier.placed
-		}
+		inTurn.await()
 		place()
 		close(l.ended)
 	}()
-	if err := l.proposal.Validate(); err != nil {
-		return 0, err
-	}
 	wr := l.stage.writer
 	w, fits, err := l.pack(ctx, earlier)
 	if fits {
-		position, err = wr.submitWrite(ctx, w, place)
+		position, err = wr.submitWrite(ctx, w, inTurn)
 	}
 	if !chunk.IsMissing(err) && (fits || err != nil) {
 		return position, err
@@ -104,24 +105,22 @@ func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err e
 	return wr.propose(ctx, l.proposal, l.stage)
 }
 
-// pack makes the chained write, if the commit is small enough, and then waits until earlier is placed.
+// pack makes the chained write, if the commit is small enough.
 func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Write, fits bool, err error) {
-	if len(l.stage.shipped) > 0 {
-		return nil, false, nil
-	}
-	wr := l.stage.writer
-	marker := l.stage.NewMarker()
-	defer marker.Release()
-	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool)}
-	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
-	old := chunk.Either(earlier, l.stage)
-	commit := wr.describe(l.proposal.Updates, walk, old)
-	w := &command.Write{Proposal: l.proposal, Chained: true}
-	if w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx); w.Unpacked == nil {
+	defer close(l.packed)
+	if err := l.proposal.Validate(); err != nil || len(l.stage.shipped) > 0 {
 		return nil, false, err
 	}
-	if earlier != nil {
-		<-earlier.placed
+	marker := l.stage.NewMarker()
+	defer marker.Release()
+	const usualChunk = 4 << 10
+	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool, l.stage.Size()/usualChunk)}
+	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
+	old := chunk.Either(earlier, l.stage)
+	commit := l.stage.describe(l.proposal.Updates, walk, old)
+	w := &command.Write{Proposal: l.proposal, Chained: true}
+	if err = l.stage.packRecord(ctx, commit, w); w.Unpacked == nil {
+		return nil, false, err
 	}
 	w.External = slices.DeleteFunc(walk.others, func(addr chunk.Addr) bool {
 		return addr == l.proposal.Updates[0].Expect.Target || earlier.carries(addr)
@@ -131,7 +130,7 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Wr
 }
 
 // externalWalk notes what a bundle's walk meets. The walk passes over only those children that a chunk shares with its
-// sources, which the old target reaches.
+// sources, which the old target reaches, or a merged commit that is among the others.
 type externalWalk struct {
 	bundle.Fresh
 	carried map[chunk.Addr]bool

@@ -45,7 +45,7 @@ func (wr *writer) decide(ctx context.Context, author reflog.Author, edit decisio
 	if err = staged.pack(ctx, w); err != nil {
 		return err
 	}
-	if _, err = wr.submitWrite(ctx, w, func() {}); errors.Is(err, reflog.ErrNoChange) {
+	if _, err = wr.submitWrite(ctx, w, order{}); errors.Is(err, reflog.ErrNoChange) {
 		return nil
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -14,7 +15,8 @@ import (
 
 // A write can do without a read barrier if it is proposed on a consensus.Premise. That has a price: if the voter has just lost
 // its majority, the write's outcome is unknown, where the barrier would have refused it. So a premise is used only where the
-// barrier costs much, which is between distant voters and at a busy leader.
+// barrier costs much, which is between distant voters and at a busy leader. A quiet leader has both: the write is built and
+// packed on the premise, and is proposed once the barrier has passed.
 
 // busyWaiters is how many commands a busy voter has under way.
 const busyWaiters = 2
@@ -23,24 +25,27 @@ const busyWaiters = 2
 // would then be behind.
 func (g sequencer) Early(ctx context.Context, scope repo.EarlyScope) repo.EarlyView {
 	var premise consensus.Premise
-	var index uint64
+	var unapplied consensus.Point
 	var current, idle, busy bool
 	g.seat.tell(func(core *consensus.Core) {
-		premise, index = core.Premise()
+		var index uint64
+		if premise, index = core.Premise(); index > core.Status().Applied.Index {
+			unapplied = consensus.Point{Term: premise.Term, Index: index}
+		}
 		current, idle, busy = g.seat.standingOf(core.Status()).current, core.IsIdle(), len(g.seat.waiters) >= busyWaiters
 	})
 	far, leads := g.seat.rounds.areFar(), premise.Term != 0 && premise.After == 0
-	relies := premise.Term != 0 && (leads && (far || busy) || far && g.prepared.isEmpty()) && g.seat.hasHeard()
+	relies := premise.Term != 0 && (leads || far && g.prepared.isEmpty()) && g.seat.hasHeard()
 	switch {
 	case !current, !relies && !idle, scope == repo.ForTransaction && !(relies && leads && far):
 		return nil
 	case !relies:
 		premise = consensus.Premise{}
-	case g.seat.awaitLanded(ctx, consensus.Point{Term: premise.Term, Index: index}, retryInterval) != nil:
+	case g.seat.awaitLanded(ctx, unapplied, retryInterval) != nil:
 		return nil
 	}
-	v := &earlyView{View: g.store.View(), seat: g.seat, premise: premise}
-	if relies && !far { // most such writes will never need the round
+	v := &earlyView{View: g.store.View(), seat: g.seat, premise: premise, cautious: !far}
+	if relies && !far && busy { // most such writes will never need the round
 		return v
 	}
 	v.round, v.failure = g.seat.beginRound()
@@ -51,6 +56,9 @@ func (g sequencer) Early(ctx context.Context, scope repo.EarlyScope) repo.EarlyV
 		v.Release()
 		return nil
 	}
+	if !far {
+		runtime.Gosched() // or the round's messages would wait for another thread to wake, which takes as long as the round
+	}
 	return v
 }
 
@@ -59,6 +67,8 @@ type earlyView struct {
 	*store.View
 	seat    *seat
 	premise consensus.Premise
+	// cautious says that a write waits for the round, if there is one.
+	cautious bool
 	// round is nil until it is needed.
 	round *round
 	// failure keeps a second call of Confirm from waiting in vain again.
@@ -68,10 +78,14 @@ type earlyView struct {
 }
 
 func (v *earlyView) Premise() reflog.Premise {
-	if v.failure != nil || v.round != nil && parallel.IsClosed(v.round.done) {
+	if v.premise.Term == 0 || v.failure != nil || v.round != nil && parallel.IsClosed(v.round.done) {
 		return reflog.Premise{}
 	}
-	return reflog.Premise(v.premise)
+	premise := reflog.Premise{Term: v.premise.Term, After: v.premise.After}
+	if v.cautious && v.round != nil {
+		premise.Round = v.round.number
+	}
+	return premise
 }
 
 func (v *earlyView) Confirm(ctx context.Context) (latest bool, err error) {

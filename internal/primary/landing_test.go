@@ -20,7 +20,7 @@ import (
 // giveUpLogged leaves a write that creates the ref "late" in the log of a leader, whose group's disks must be stalled.
 func (n *node) giveUpLogged(like *branch) {
 	ctx, giveUp := context.WithCancel(n.rig.Context())
-	_, err := n.writer.submitWrite(ctx, &command.Write{Proposal: creationOf("late", like)}, giveUp)
+	_, err := n.writer.submitWrite(ctx, &command.Write{Proposal: creationOf("late", like)}, order{placed: giveUp})
 	require.ErrorIs(n.rig, err, repo.ErrUnknownOutcome)
 }
 

@@ -162,11 +162,11 @@ func (ps *preparedWrites) add(id consensus.ID, fresh *preparedWrite) *preparedWr
 	ps.byID[id], fresh.users = fresh, 1
 	if fresh.contents != nil {
 		ps.cache(fresh, fresh.contents)
-		return fresh
-	}
-	select {
-	case ps.toUnpack <- fresh:
-	default:
+	} else if !bundle.IsWorthOpening(fresh.Bundle) { // which shows before it is unpacked
+		select {
+		case ps.toUnpack <- fresh:
+		default:
+		}
 	}
 	return fresh
 }
@@ -198,9 +198,11 @@ func (ps *preparedWrites) find(id consensus.ID) *preparedWrite {
 	return ps.byID[id]
 }
 
-// isEmpty reports whether the voter knows of no write that is under way.
-func (ps *preparedWrites) isEmpty() bool {
+// count is that of the writes which the voter knows to be under way.
+func (ps *preparedWrites) count() int {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return len(ps.byID) == 0
+	return len(ps.byID)
 }
+
+func (ps *preparedWrites) isEmpty() bool { return ps.count() == 0 }

@@ -40,7 +40,7 @@ func TestSoundVotersAnswerWhileANarrowLeaderSendsAHugeEntry(t *testing.T) {
 		huge.Updates = append(huge.Updates, reflog.Update{Name: strings.Repeat(rand.Text(), 7), Target: main.state.Target})
 	}
 	ctx, giveUp := context.WithCancel(t.Context())
-	_, err := leader.writer.submitWrite(ctx, &command.Write{Proposal: huge}, sync.OnceFunc(giveUp))
+	_, err := leader.writer.submitWrite(ctx, &command.Write{Proposal: huge}, order{placed: sync.OnceFunc(giveUp)})
 	require.ErrorIs(t, err, repo.ErrUnknownOutcome)
 
 	_, err = others[0].finds("main", repo.Need{Latest: true}, patience)

@@ -24,8 +24,14 @@ type stage struct {
 	// shipped are the shipments that have gone ahead, and shippedBytes the size of the stage after the last.
 	shipped      []bundle.Reference
 	shippedBytes int64
+	// outgrown is set once the chunks have proved too many for a record.
+	outgrown bool
+	// fitBytes is the size of the stage when SendAhead last found nothing to send.
+	fitBytes int64
 	// withdrawals let go of their chunks, here and on other nodes.
 	withdrawals []func()
+	// cache may be nil.
+	cache chunk.Getter
 }
 
 // NewStage starts a write.
@@ -44,9 +50,21 @@ func (st *stage) Close() {
 	st.Stage.Close()
 }
 
-// SendAhead implements repo.Stage.
+// Consult implements repo.Consulting.
+func (st *stage) Consult(cache chunk.Getter) { st.cache = cache }
+
+// SendAhead implements repo.Stage. Chunks that fit in a record are not packed again until they have grown by a quarter.
 func (st *stage) SendAhead(ctx context.Context, p *reflog.Proposal) error {
-	return st.pack(ctx, &command.Write{Proposal: p})
+	size := st.Size()
+	if fit := st.fitBytes - st.shippedBytes; fit > 0 && size <= st.fitBytes+fit/4 {
+		return nil
+	}
+	w := &command.Write{Proposal: p}
+	err := st.pack(ctx, w)
+	if w.Unpacked != nil {
+		st.fitBytes = size
+	}
+	return err
 }
 
 // Spread implements repo.Stage. A failure of other voters is no error, since each checks again before it acknowledges
@@ -86,7 +104,7 @@ func (st *stage) pack(ctx context.Context, w *command.Write) (err error) {
 	view := st.writer.store.View()
 	defer view.Release()
 	commit, release := st.unsent(view, w.Proposal)
-	w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx)
+	err = st.packRecord(ctx, commit, w)
 	release()
 	if err == nil && w.Unpacked == nil {
 		err = st.ship(ctx, view, w.Proposal)
@@ -95,11 +113,24 @@ func (st *stage) pack(ctx context.Context, w *command.Write) (err error) {
 	return err
 }
 
+// packRecord leaves w.Unpacked nil if the chunks need a shipment. Finding that out may take as long as packing them.
+func (st *stage) packRecord(ctx context.Context, commit bundle.Commit, w *command.Write) (err error) {
+	if !st.outgrown || len(st.shipped) > 0 {
+		w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx)
+		st.outgrown = err == nil && w.Unpacked == nil
+	}
+	return err
+}
+
 // From longRecordDistance on, the round trips of a shipment take longer than a long record holds up the entries behind it.
 const longRecordDistance = 20 * time.Millisecond
 
 // describe readies the chunks of some updates for packing.
-func (wr *writer) describe(updates []reflog.Update, fresh bundle.Fresh, old chunk.Getter) bundle.Commit {
+func (st *stage) describe(updates []reflog.Update, fresh bundle.Fresh, old chunk.Getter) bundle.Commit {
+	if st.cache != nil {
+		old = chunk.Either(st.cache, old)
+	}
+	wr := st.writer
 	long := wr.seat.rounds.distance() >= longRecordDistance
 	return bundle.Commit{Format: wr.opts.Format, Updates: updates, Fresh: fresh, Old: old, LongRecord: long}
 }
@@ -107,7 +138,7 @@ func (wr *writer) describe(updates []reflog.Update, fresh bundle.Fresh, old chun
 // unsent describes the chunks of p that have not gone ahead, for one walk.
 func (st *stage) unsent(view *store.View, p *reflog.Proposal) (_ bundle.Commit, release func()) {
 	marker := st.NewMarker()
-	commit := st.writer.describe(p.Updates, marker, view)
+	commit := st.describe(p.Updates, marker, view)
 	if len(st.shipped) > 0 {
 		commit.Fresh = absentOnly{marker, view}
 	}

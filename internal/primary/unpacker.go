@@ -14,6 +14,7 @@ const (
 	// recentBytes is the size of each of the two generations of a recentChunks.
 	recentBytes = 2 << 20
 	// maxUnpackedBytes bounds the contents that are kept for writes that wait. A patch of a few kB can make megabytes.
+	// One write may exceed it alone, or the largest would be unpacked twice.
 	maxUnpackedBytes = 32 << 20
 )
 
@@ -29,7 +30,7 @@ func sizeOf(contents *bundle.Contents) (bytes int) {
 // cache keeps a write's contents if the budget allows. Otherwise the machine unpacks them again. The caller holds mu.
 func (ps *preparedWrites) cache(p *preparedWrite, contents *bundle.Contents) {
 	p.contents = nil
-	if size := sizeOf(contents); p.users > 0 && ps.unpackedBytes+size <= maxUnpackedBytes {
+	if size := sizeOf(contents); p.users > 0 && (ps.unpackedBytes == 0 || ps.unpackedBytes+size <= maxUnpackedBytes) {
 		p.contents = contents
 		ps.unpackedBytes += size
 	}

@@ -105,11 +105,24 @@ func (wr *writer) submit(ctx context.Context, p *reflog.Proposal, staged *stage)
 			return 0, err
 		}
 	}
-	return wr.submitWrite(ctx, w, func() {})
+	return wr.submitWrite(ctx, w, order{})
 }
 
-// submitWrite gives the write a ticket, unless it is another voter's. It calls placed whenever the core has the command.
-func (wr *writer) submitWrite(ctx context.Context, w *command.Write, placed func()) (position reflog.Position, err error) {
+// order is a write's place among others. The zero order has none.
+type order struct {
+	// after is closed once the core may have the command, and placed is called whenever it has.
+	after  <-chan struct{}
+	placed func()
+}
+
+func (o order) await() {
+	if o.after != nil {
+		<-o.after
+	}
+}
+
+// submitWrite gives the write a ticket, unless it is another voter's.
+func (wr *writer) submitWrite(ctx context.Context, w *command.Write, inTurn order) (position reflog.Position, err error) {
 	defer func() {
 		if err == nil {
 			size := int64(len(w.Bundle)) + w.ShippedBytes
@@ -119,7 +132,7 @@ func (wr *writer) submitWrite(ctx context.Context, w *command.Write, placed func
 		}
 	}()
 	if isGuest(w.Proposal) {
-		return wr.submitTicketed(ctx, w, placed)
+		return wr.submitTicketed(ctx, w, inTurn)
 	}
 	own := *w
 	own.Proposal = new(*w.Proposal)
@@ -127,7 +140,7 @@ func (wr *writer) submitWrite(ctx context.Context, w *command.Write, placed func
 		if own.Fencing.Ticket, err = wr.tickets.issue(ctx); err != nil {
 			return 0, err
 		}
-		position, err = wr.submitTicketed(ctx, &own, placed)
+		position, err = wr.submitTicketed(ctx, &own, inTurn)
 		if errors.Is(err, repo.ErrUnknownOutcome) {
 			wr.tickets.abandon(own.Fencing.Ticket)
 		}
@@ -140,7 +153,7 @@ func (wr *writer) submitWrite(ctx context.Context, w *command.Write, placed func
 // isGuest reports whether the leader makes a write for another voter.
 func isGuest(p *reflog.Proposal) bool { return p.Fencing.Ticket != reflog.Ticket{} }
 
-func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, placed func()) (reflog.Position, error) {
+func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, inTurn order) (reflog.Position, error) {
 	data := w.Encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
@@ -157,10 +170,17 @@ func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, placed f
 	}
 	release := prepared.releaseLeases
 	defer func() { release() }()
+	premise := w.Fencing.Premise
+	if !wr.seat.rounds.passesSoon(premise.Round) {
+		return 0, reflog.ErrFalsePremise
+	}
+	inTurn.await()
 	o := wr.seat.execute(ctx, len(data), func(core *consensus.Core, id consensus.ID) {
 		release = wr.prepared.share(id, prepared)
-		core.SubmitOn(consensus.Premise(w.Fencing.Premise), data)
-		placed()
+		core.SubmitOn(consensus.Premise{Term: premise.Term, After: premise.After}, data)
+		if inTurn.placed != nil {
+			inTurn.placed()
+		}
 	})
 	return o.Position, o.Err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -32,24 +33,29 @@ func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, e
 	switch {
 	case err != nil:
 		return nil, err
-	case isSmall:
-		return st.admitSmall(ctx, chunks, roots)
+	case !isSmall:
+		return st.admitBig(ctx, roots)
 	}
-	return st.admitBig(ctx, roots)
+	before := st.store.state.Load()
+	if lease, err = st.admitSmall(ctx, chunks, roots); len(before.openings) == 0 || !chunk.IsMissing(err) {
+		return lease, err
+	}
+	_ = before.awaitOpenings() // after a failure the chunks are still missing
+	return st.admitSmall(ctx, chunks, roots)
 }
 
 // reached returns the staged chunks that roots reach, if the work is small enough to be done as one step.
 func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, isSmall bool, err error) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.closed || st.spill != nil || st.borrowed > 0 || len(roots) > manyAddrs {
+	if st.closed || st.spill != nil || st.borrowed.Load() > 0 || len(roots) > manyAddrs {
 		return nil, false, nil
 	}
-	seen := make(map[chunk.Addr]bool, len(st.small))
-	for todo := slices.Clone(roots); len(todo) > 0 && len(chunks) < len(st.small); {
+	seen := make(map[chunk.Addr]bool, st.small.len())
+	for todo := slices.Clone(roots); len(todo) > 0 && len(chunks) < st.small.len(); {
 		addr := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
-		data, held := st.small[addr]
+		data, held := st.small.get(addr)
 		if !held || seen[addr] {
 			continue
 		}
@@ -76,7 +82,7 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	if len(chunks) > 0 {
 		var err error
 		if edits, err = s.findEdits(ctx, chunks, roots); err == nil {
-			err = s.flusher.awaitCapacity(ctx)
+			err = s.flusher.awaitCapacity(ctx, Batch{Chunks: chunks}.Size())
 		}
 		if err != nil {
 			return nil, err
@@ -191,8 +197,8 @@ func (st *Stage) seal() error {
 	return st.spill.seal()
 }
 
-// rootsPerWalker is the fewest roots that are worth a goroutine.
-const rootsPerWalker = 256
+// A walk goes down by levels, at most mostLevels, until it has so many subtrees that cores can share them evenly.
+const mostLevels, walkShares = 12, 256
 
 // admission is a walk from roots, through staged chunks, down to chunks that the store has. It runs beside Apply, and
 // holds off sweeps so that the chunks at which it stops stay present.
@@ -206,61 +212,67 @@ type admission struct {
 	missing absentees
 }
 
-// visitAll walks from the roots, on several cores if they are many.
-func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) error {
-	shares := slices.Collect(slices.Chunk(roots, max(rootsPerWalker, len(roots)/parallel.BulkWays()+1)))
-	parts := make([]admission, len(shares))
-	err := parallel.EachInBulk(len(shares), func(i int) error {
-		parts[i] = admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
-		return parts[i].visit(ctx, shares[i])
-	})
-	if err != nil {
-		return err
+// visitAll walks from the roots, on several cores if there is much under them.
+func (a *admission) visitAll(ctx context.Context, roots []chunk.Addr) (err error) {
+	if a.view.released.Load() {
+		return ErrClosed
 	}
-	for _, part := range parts {
+	for level := 0; level < mostLevels && len(roots) < 8*walkShares; level++ {
+		var below []chunk.Addr
+		for _, addr := range roots {
+			if below, err = a.visit(addr, below); err != nil {
+				return err
+			}
+		}
+		roots = below
+	}
+	a.shade()
+	shares := slices.Collect(slices.Chunk(roots, len(roots)/walkShares+1))
+	var joining sync.Mutex
+	return parallel.EachInBulk(len(shares), func(i int) error {
+		part := admission{view: a.view, staged: a.staged, marks: a.marks, live: map[uint32]int64{}}
+		err := a.marks.Walk(ctx, slices.Clone(shares[i]), part.visit)
 		part.shade()
+		joining.Lock()
+		defer joining.Unlock()
 		for id, live := range part.live {
 			a.live[id] += live
 		}
 		for _, addr := range part.missing.addrs {
 			a.missing.add(addr)
 		}
-	}
-	return nil
+		return err
+	})
 }
 
-func (a *admission) visit(ctx context.Context, roots []chunk.Addr) error {
-	if a.view.released.Load() {
-		return ErrClosed
+// visit marks a staged chunk, and pushes its children.
+func (a *admission) visit(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
+	if a.view.state.surelyHas(addr) {
+		a.buildOn(addr)
+		return stack, nil
 	}
-	return a.marks.Walk(ctx, slices.Clone(roots), func(addr chunk.Addr, stack []chunk.Addr) ([]chunk.Addr, error) {
-		if a.view.state.surelyHas(addr) {
+	entry, outcome, err := a.marks.Mark(addr)
+	if err != nil || outcome == index.MarkedBefore {
+		return stack, err
+	}
+	if outcome == index.Absent {
+		present, err := a.view.Has(addr)
+		if present {
 			a.buildOn(addr)
-			return stack, nil
+		} else {
+			a.missing.add(addr)
 		}
-		entry, outcome, err := a.marks.Mark(addr)
-		if err != nil || outcome == index.MarkedBefore {
-			return stack, err
-		}
-		if outcome == index.Absent {
-			present, err := a.view.Has(addr)
-			if present {
-				a.buildOn(addr)
-			} else {
-				a.missing.add(addr)
-			}
-			return stack, err
-		}
-		a.live[entry.Pack] += int64(entry.Length)
-		if entry.Leaf {
-			return stack, nil
-		}
-		data, err := a.staged.read(entry)
-		if err != nil {
-			return stack, fmt.Errorf("read the stage: %w", err)
-		}
-		return a.view.store.opts.Format.Children(stack, data)
-	})
+		return stack, err
+	}
+	a.live[entry.Pack] += int64(entry.Length)
+	if entry.Leaf {
+		return stack, nil
+	}
+	data, err := a.staged.read(entry)
+	if err != nil {
+		return stack, fmt.Errorf("read the stage: %w", err)
+	}
+	return a.view.store.opts.Format.Children(stack, data)
 }
 
 // buildOn notes a chunk of the store at which the walk stopped, so that it will be shaded.

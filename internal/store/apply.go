@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/latency"
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
@@ -23,20 +26,46 @@ type Batch struct {
 	Notes map[string][]byte
 	// MayLack accepts the entry even if kept targets are absent, which opens a gap. Chunks must then be empty.
 	MayLack bool
+	// ShowFirst shows the entry at once, and checks its chunks afterwards. If there are no Chunks, the store makes them
+	// from the Bundle. That must be one patch, and CanShowFirst must have been asked.
+	ShowFirst bool
 }
+
+// Size is the bytes of the batch's chunks.
+func (b Batch) Size() (size int) {
+	if b.ShowFirst && len(b.Chunks) == 0 {
+		return bundle.DeclaredSize(b.Bundle)
+	}
+	for _, c := range b.Chunks {
+		size += len(c.Data)
+	}
+	return size
+}
+
+// isLight reports whether a step is too small to be kept waiting for the sake of one big one.
+func (s *Store) isLight(size int) bool { return size <= s.limits.waitingBytes/maxOpenings }
 
 // Apply makes b visible at once. It waits for the disk only if too many steps are waiting already. If it fails it
 // changes nothing. The error is one of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child
 // would be absent.
 func (s *Store) Apply(ctx context.Context, b Batch) error {
-	if err := s.flusher.awaitCapacity(ctx); err != nil {
-		return err
+	for {
+		if err := s.flusher.awaitCapacity(ctx, b.Size()); err != nil {
+			return err
+		}
+		first, err := s.tryApply(b)
+		if first == nil {
+			return err
+		}
+		s.state.Load().hurry()
+		if err := parallel.Await(ctx, first.tried); err != nil {
+			return err
+		}
 	}
-	return s.applyAtOnce(b)
 }
 
-// applyAtOnce is Apply, however many steps are waiting.
-func (s *Store) applyAtOnce(b Batch) error {
+// tryApply is Apply, unless it returns an opening that must be tried first.
+func (s *Store) tryApply(b Batch) (first *opening, _ error) {
 	p := &step{Step: segment.Step{Entry: b.Entry, Notes: cloneNotes(b.Notes)}}
 	if s.opts.KeepHistory && b.Entry != nil {
 		p.Bundle = b.Bundle
@@ -46,17 +75,30 @@ func (s *Store) applyAtOnce(b Batch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, err := s.writable()
-	if err != nil {
-		return err
+	if err = cmp.Or(err, s.opener.stuck); err != nil {
+		return nil, err
 	}
 	var targets []chunk.Addr
 	if b.Entry != nil {
 		if p.head, err = now.head.Extend(b.Entry, now.refs); err != nil {
-			return s.noteDamage(err)
+			return nil, s.noteDamage(err)
 		}
 		targets = keptTargets(b.Entry, s.Keeps())
 	}
-	p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets)
+	if !b.ShowFirst {
+		p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets)
+	}
+	switch {
+	case b.ShowFirst && now.hasGap():
+		return nil, ErrNotWhole
+	case b.ShowFirst || b.Entry != nil && !now.hasGap() && now.expectsAll(err):
+		if first := s.opener.begin(p, b, targets); first != nil {
+			return first, nil
+		}
+		p.fresh, err = nil, nil
+	case len(now.openings) > 0 && chunk.IsMissing(err):
+		return now.openings[len(now.openings)-1], nil
+	}
 	if b.MayLack && chunk.IsMissing(err) {
 		s.gaps.lastLacking, err = p.head.Position, nil
 		if !now.hasGap() {
@@ -64,13 +106,13 @@ func (s *Store) applyAtOnce(b Batch) error {
 		}
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.enqueue(now, p)
 	if b.Entry != nil {
 		s.lag.Observe(time.Since(b.Entry.Time))
 	}
-	return nil
+	return nil, nil
 }
 
 // Lag describes how old entries were when they became visible, by this machine's clock.

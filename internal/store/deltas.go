@@ -42,7 +42,7 @@ type deltaBase struct {
 }
 
 func (s *Store) newRecordWriter(cut *state) *recordWriter {
-	return &recordWriter{cut: &View{store: s, state: cut}, bases: map[chunk.Addr]deltaBase{}}
+	return &recordWriter{cut: &View{store: s, state: cut}, bases: make(map[chunk.Addr]deltaBase, cut.unflushed.Len())}
 }
 
 // append adds a chunk to the tail's pack.
@@ -59,6 +59,9 @@ func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
 	}
 	if len(c.Data) >= w.cut.store.limits.deltaBytes {
 		w.bases[c.Addr] = base
+	}
+	if c.delta != nil {
+		w.cut.store.recent.replace(c.base, c.Addr, recentEdit{c.Data, entry.Location, base})
 	}
 	return entry
 }
@@ -144,19 +147,30 @@ func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
 	if !found || !entry.IsDelta {
 		return deltaBase{addr: edited, length: entry.Length}, found
 	}
-	buf := s.buffers.get()
-	defer s.buffers.put(buf)
-	record, err := w.cut.readEntry(entry, buf[:])
+	base, err := w.baseOf(entry)
 	if err != nil {
 		return deltaBase{}, false
 	}
 	// No writer has shaded this base, so a pass may be about to remove it.
 	s.mu.Lock()
-	s.barrier.shade(record.Base)
+	s.barrier.shade(base.addr)
 	now := s.state.Load()
 	s.mu.Unlock()
-	entry, found, _ = now.locate(record.Base, index.Checked)
-	return deltaBase{record.Base, entry.Length, slices.Clone(chunk.Delta(record.Block))}, found && !entry.IsDelta
+	entry, found, _ = now.locate(base.addr, index.Checked)
+	base.length = entry.Length
+	return base, found && !entry.IsDelta
+}
+
+// baseOf returns what the record of a delta says.
+func (w *recordWriter) baseOf(entry index.Entry) (deltaBase, error) {
+	s := w.cut.store
+	if edit, found := s.recent.get(entry); found {
+		return edit.base, nil
+	}
+	buf := s.buffers.get()
+	defer s.buffers.put(buf)
+	record, err := w.cut.readEntry(entry, buf[:])
+	return deltaBase{addr: record.Base, latest: slices.Clone(chunk.Delta(record.Block))}, err
 }
 
 func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {

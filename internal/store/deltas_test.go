@@ -105,17 +105,15 @@ func TestADeltaOnADamagedBaseIsRepaired(t *testing.T) {
 	f.requireSound()
 }
 
-func TestAScratchReaderGivesEachChunkItsOwnBytes(t *testing.T) {
+func TestAStoreGivesEachChunkItsOwnBytes(t *testing.T) {
 	f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
 	for _, leafSize := range []int{100, 5000, 20_000, 50_000} {
 		root := f.push("main", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 60, LeafSize: leafSize}))
 		require.NoError(t, f.Sync(t.Context()))
 		root, _, _ = amend(f, root)
-		reader := f.NewScratchReader()
-		chunks, err := chunktest.Walk(t.Context(), reader, root)
+		chunks, err := chunktest.Walk(t.Context(), f.Store, root)
 		require.NoError(t, err)
 		require.Equal(t, f.origin.closure(t, root), chunks)
-		reader.Release()
 	}
 }
 

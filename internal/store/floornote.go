@@ -15,7 +15,8 @@ func (s *Store) NoteFloor(floor reflog.Position) error {
 	if noted, isNoted := s.NotedFloor(); isNoted && floor <= noted {
 		return nil
 	}
-	return s.applyAtOnce(Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}})
+	_, err := s.tryApply(Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}}) // notes wait for no opening
+	return err
 }
 
 // NotedFloor is the highest that NoteFloor was given.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
@@ -93,12 +94,13 @@ func (f *flusher) commit(ctx context.Context, edit func(next *catalog)) error {
 	return f.save(ctx, edit, func(*state) bool { return true })
 }
 
-// awaitCapacity flushes while too many steps are waiting. If the disk fails it keeps trying, unless the store does
-// nothing in the background: then it returns the error.
-func (f *flusher) awaitCapacity(ctx context.Context) error {
+// awaitCapacity flushes while too much is waiting for a step whose chunks have a size. If the disk fails it keeps trying,
+// unless the store does nothing in the background: then it returns the error.
+func (f *flusher) awaitCapacity(ctx context.Context, size int) error {
 	s := f.store
-	for s.state.Load().waitingBytes >= s.limits.waitingBytes {
-		err := f.save(ctx, nil, func(now *state) bool { return now.waitingBytes >= s.limits.waitingBytes })
+	isFull := func(now *state) bool { return s.loadWith(now, size) >= s.limits.waitingBytes }
+	for isFull(s.state.Load()) {
+		err := f.save(ctx, nil, isFull)
 		if err == nil {
 			continue
 		}
@@ -116,13 +118,25 @@ func (f *flusher) awaitCapacity(ctx context.Context) error {
 	return nil
 }
 
+// loadWith is the bytes that count against the limit when a step of a size comes. A light step does not wait for one big
+// one, and a big step does not wait for a few light ones. But big ones share the limit, since each may exceed it alone.
+func (s *Store) loadWith(now *state, size int) int {
+	switch big := s.limits.waitingBytes / 4; {
+	case s.isLight(size) && now.heaviest > big:
+		return now.waitingBytes - now.heaviest
+	case size > big && now.waitingBytes > big:
+		return now.waitingBytes + size
+	}
+	return now.waitingBytes
+}
+
 // planFlush arranges the flush of a step that took the store from before to after. The caller holds Store.mu.
 func (f *flusher) planFlush(before, after *state) {
 	switch early := scaled(f.store.limits.flushBytes, f.eagerness); {
 	case before.waitingBytes < early && after.waitingBytes >= early:
 		f.flushAfter(0)
 	case len(before.waiting) == 0:
-		f.flushAfter(scaled(f.store.opts.SyncInterval, f.eagerness))
+		f.flushAfter(f.interval())
 	}
 }
 
@@ -144,7 +158,27 @@ func (f *flusher) flushInBackground() {
 	if f.failure.Load() != nil {
 		_ = f.commit(f.store.life, func(*catalog) {})
 	} else {
+		f.awaitLull()
 		_ = f.store.Sync(f.store.life)
+	}
+}
+
+// interval is how long a step waits for a flush in the background, which may then wait for a lull.
+func (f *flusher) interval() time.Duration {
+	return scaled(f.store.opts.SyncInterval-f.lullPatience(), f.eagerness)
+}
+
+func (f *flusher) lullPatience() time.Duration { return f.store.opts.SyncInterval / 8 }
+
+// awaitLull lets the openings end at their own pace, while memory allows. A flush would put them on many cores just as their
+// first readers come, and on every node at once.
+func (f *flusher) awaitLull() {
+	s, deadline := f.store, time.Now().Add(f.lullPatience())
+	for now := s.state.Load(); len(now.openings) > 0 && now.waitingBytes < s.limits.waitingBytes/2; now = s.state.Load() {
+		first := now.openings[0]
+		if parallel.AwaitFor(s.life, first.tried, time.Until(deadline)); !first.isOver.Load() {
+			return
+		}
 	}
 }
 
@@ -202,7 +236,8 @@ func (f *flusher) saveCut(cut *state, edit func(*catalog)) error {
 
 // write makes cut durable, and returns it as a state in which nothing waits.
 func (f *flusher) write(cut *state, edit func(*catalog), made *heldFiles) (*state, error) {
-	if err := cmp.Or(f.store.Displaced(), f.store.dir.CheckNamed(nil)); err != nil {
+	cut, err := cut.opened()
+	if err := cmp.Or(err, f.store.Displaced(), f.store.dir.CheckNamed(nil)); err != nil {
 		return nil, err
 	}
 	saved := cut.saved.clone()
@@ -381,7 +416,7 @@ func (f *flusher) adopt(next, cut *state, started time.Time) {
 	if next.waitingBytes >= scaled(s.limits.flushBytes, f.eagerness) {
 		f.flushAfter(0)
 	} else if len(next.waiting) > 0 {
-		f.flushAfter(scaled(s.opts.SyncInterval, f.eagerness) - time.Since(started))
+		f.flushAfter(f.interval() - time.Since(started))
 	}
 }
 

@@ -86,6 +86,15 @@ func (s *Store) DurablyWholeAt() reflog.Position {
 	return min(now.wholeAt(), (&state{head: now.saved.Head, notes: now.saved.Notes}).wholeAt())
 }
 
+// ProvenWholeAt is WholeAt without the entries whose chunks are still being made, and which may yet open a gap.
+func (s *Store) ProvenWholeAt() reflog.Position {
+	now := s.state.Load()
+	if len(now.openings) > 0 {
+		return min(now.wholeAt(), now.openings[0].step.Entry.After())
+	}
+	return now.wholeAt()
+}
+
 // HasAll reports whether the view has the target of every ref.
 func (v *View) HasAll() bool { return !v.state.hasGap() && v.state.notes[noteKeep] == nil }
 

@@ -29,7 +29,7 @@ func tinyLimits() limits {
 		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
 		packBytes: 8 << 10, segmentBytes: 2 << 10,
 		stageBytes: 2 << 10, stageEntries: 4,
-		smallStore: 30, deltaBytes: 1, deadBytes: 1, openFiles: 12,
+		smallStore: 30, deltaBytes: 1, deadBytes: 1, openFiles: 12, sortedKeys: 50,
 	}
 }
 

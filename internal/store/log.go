@@ -14,7 +14,7 @@ import (
 // Record is an entry as the log keeps it.
 type Record struct {
 	Entry *reflog.Entry
-	// Bundle is the encoded chunks that travel with the entry. The store gives it no meaning.
+	// Bundle is the encoded chunks that travel with the entry.
 	Bundle []byte
 }
 

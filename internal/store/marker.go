@@ -23,7 +23,7 @@ type Marker struct {
 
 // NewMarker returns a Marker, which must be released. Nothing may be put in the stage until then.
 func (st *Stage) NewMarker() *Marker {
-	return &Marker{stage: st, first: map[chunk.Addr]struct{}{}}
+	return &Marker{stage: st, first: make(map[chunk.Addr]struct{}, st.small.len())}
 }
 
 // Mark reports whether the stage holds a chunk that was not marked before, and if so whether it is known to be a leaf.
@@ -90,6 +90,9 @@ func (m *ViewMarker) Mark(_ context.Context, addr chunk.Addr) (fresh, leaf bool,
 	entry, isRecent := m.state.flushed.Get(addr)
 	if !isRecent {
 		_, isRecent = m.state.unflushed.Get(addr)
+	}
+	if !isRecent && len(m.state.openings) > 0 {
+		isRecent = !m.state.surelyHas(addr) && m.state.hasOpened(addr)
 	}
 	if isRecent {
 		fresh, m.recent[addr] = !m.recent[addr], true

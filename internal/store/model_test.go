@@ -67,6 +67,8 @@ type model struct {
 	filling *filling
 	// scatters adds commits that edit every leaf.
 	scatters bool
+	// showsFirst makes most entries come with bundles, which the store opens in the background.
+	showsFirst bool
 
 	// intercepting is held for each operation, as an admission writes two files at once.
 	intercepting sync.Mutex
@@ -92,12 +94,18 @@ func (m *model) start(disk *vfs.MemFS, keepHistory bool) {
 	m.faultIn, m.failFor = m.random.IntN(60), 0
 	opts := testOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(m.intercept)))
 	opts.KeepHistory = keepHistory
+	if m.showsFirst {
+		opts.Format, opts.Repair, opts.RecentBytes = dawdlingFormat{}, m.origin.repair, 64<<10
+	}
 	m.open(opts, tinyLimits())
 }
 
 func (m *model) intercept(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 		return nil
+	}
+	if m.showsFirst && op.Kind == errorfs.OpRemove {
+		return nil // the opener may be the last to let go of a file, and runs beside the model
 	}
 	m.intercepting.Lock()
 	defer m.intercepting.Unlock()
@@ -133,7 +141,7 @@ func (m *model) crash() {
 
 // tolerate accepts the failures that were injected.
 func (m *model) tolerate(err error) bool {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !errors.Is(err, syscall.ENOSPC) && (!m.showsFirst || !errors.Is(err, errUnmade)) {
 		require.NoError(m.t, err)
 	}
 	return err == nil
@@ -177,6 +185,9 @@ func (m *model) step() {
 
 func (m *model) someRoot() chunk.Addr {
 	root := m.roots[m.random.IntN(len(m.roots))]
+	if m.showsFirst && m.random.IntN(2) == 0 {
+		root = m.roots[len(m.roots)-1] // which may still be opening
+	}
 	commit := chunktest.Commit{Root: root}
 	switch m.random.IntN(8) {
 	case 0:
@@ -212,6 +223,9 @@ func positionNote(position reflog.Position) map[string][]byte {
 func (m *model) applyNext() {
 	if reflect.DeepEqual(m.Head(), m.origin.head()) {
 		m.extendOrigin()
+	}
+	if m.showsFirst && m.showNext() {
+		return
 	}
 	record := m.origin.records[m.Head().Position]
 	batch := Batch{Record: record, Notes: positionNote(record.Entry.Position)}
@@ -387,6 +401,9 @@ func (m *model) fillStep() {
 
 func (m *model) check() {
 	m.faultIn, m.failFor = 0, 0
+	if m.showsFirst {
+		m.checkWhileOpening()
+	}
 	m.requireSound()
 	t, view := m.t, m.View()
 	defer view.Release()

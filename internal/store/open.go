@@ -33,9 +33,10 @@ func open(opts Options, limits limits) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{opts: opts, limits: limits, dir: dir, resuming: semaphore.NewWeighted(1)}
+	s.recent = newRecentEdits(opts.RecentBytes)
 	s.flusher = flusher{store: s, turn: semaphore.NewWeighted(1), eagerness: 0.4 + 0.6*rand.Float64()}
 	s.collector = collector{store: s, turn: semaphore.NewWeighted(1)}
-	s.merger, s.repairer = merger{store: s}, repairer{store: s}
+	s.opener, s.merger, s.repairer = opener{store: s}, merger{store: s}, repairer{store: s}
 	s.merger.ended.L = &s.merger.planning
 	s.barrier = writeBarrier{mu: &s.mu, leases: map[*Lease]struct{}{}}
 	s.space = space{store: s, wanted: make(chan struct{}, 1)}

@@ -10,12 +10,27 @@ import (
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
 
+// Get reads from whatever the store has at that moment, so that a long reader holds no files.
+func (s *Store) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	return s.GetInto(ctx, addr, nil)
+}
+
+// GetInto implements chunk.Filler.
+func (s *Store) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	view := s.View()
+	defer view.Release()
+	return view.GetInto(ctx, addr, buf)
+}
+
 // Has reports whether the chunk, and so everything under it, is present.
 func (v *View) Has(addr chunk.Addr) (bool, error) {
 	if v.released.Load() {
 		return false, ErrClosed
 	}
 	present, err := v.state.has(addr)
+	if !present && err == nil {
+		return v.state.hasOpened(addr), nil
+	}
 	return present, v.store.noteDamage(err)
 }
 
@@ -26,20 +41,48 @@ func (v *View) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 
 // GetInto is Get, using buf if the chunk fits and is not in memory already.
 func (v *View) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	data, err := v.getLocal(addr, buf)
+	if err != nil {
+		return v.getElsewhere(ctx, addr, err)
+	}
+	return data, nil
+}
+
+func (v *View) getLocal(addr chunk.Addr, buf []byte) ([]byte, error) {
 	if data, found := v.state.unflushed.Get(addr); found {
 		return data, nil
 	}
 	data, err := v.unpack(addr, buf)
-	if isUnreadable(err) {
-		return v.repair(ctx, addr, err)
+	if chunk.IsMissing(err) {
+		if data := v.state.open(addr); data != nil {
+			return data, nil
+		}
 	}
 	return data, err
 }
 
+// getElsewhere asks other nodes for a chunk that could not be read because of cause, if the view ought to have it.
+func (v *View) getElsewhere(ctx context.Context, addr chunk.Addr, cause error) ([]byte, error) {
+	switch {
+	case isUnreadable(cause):
+		return v.repair(ctx, addr, cause)
+	case len(v.state.openings) > 0 && chunk.IsMissing(cause):
+		return v.fetchUnmade(ctx, addr)
+	}
+	return nil, cause
+}
+
 func (v *View) unpack(addr chunk.Addr, buf []byte) ([]byte, error) {
+	entry, err := v.glance(addr, v.state.sweep)
+	if err != nil {
+		return nil, err
+	}
+	if edit, found := v.store.recent.get(entry); found && !v.readsTheDisk {
+		return edit.data, nil
+	}
 	packed := v.store.buffers.get()
 	defer v.store.buffers.put(packed)
-	record, err := v.read(addr, v.state.sweep, packed[:])
+	record, err := v.readAfter(entry, v.state.sweep, packed[:])
 	if err != nil {
 		return nil, err
 	}
@@ -49,10 +92,10 @@ func (v *View) unpack(addr chunk.Addr, buf []byte) ([]byte, error) {
 // GetPacked is Get in the form that packs have.
 func (v *View) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 	packed, err := v.Peek(addr)
-	if !isUnreadable(err) {
-		return packed, err
+	if err == nil {
+		return packed, nil
 	}
-	data, err := v.repair(ctx, addr, err)
+	data, err := v.getElsewhere(ctx, addr, err)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +111,11 @@ func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 		return chunk.Pack(data), nil
 	}
 	record, err := v.read(addr, v.state.sweep, buf)
+	if len(v.state.openings) > 0 && chunk.IsMissing(err) {
+		if data := v.state.open(addr); data != nil {
+			return chunk.Pack(data), nil
+		}
+	}
 	if err != nil || !record.IsDelta() {
 		return record.Block, err
 	}
@@ -83,14 +131,31 @@ func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
 // read returns the record of a chunk that has reached a pack, unless sweep hides it. It first tries a look-up that does
 // not verify the index, since the record's checksum would expose a wrong place. Only if that fails does it verify.
 func (v *View) read(addr chunk.Addr, sweep *index.Marks, buf []byte) (pack.Record, error) {
-	if v.released.Load() {
-		return pack.Record{}, ErrClosed
+	entry, err := v.glance(addr, sweep)
+	if err != nil {
+		return pack.Record{}, err
 	}
-	if entry, found, _ := v.state.locateAmong(sweep, addr, index.Quick); found {
-		if record, err := v.readEntry(entry, buf); err == nil {
+	return v.readAfter(entry, sweep, buf)
+}
+
+// glance is the first look-up of read. The entry has no location if that finds nothing.
+func (v *View) glance(addr chunk.Addr, sweep *index.Marks) (index.Entry, error) {
+	if v.released.Load() {
+		return index.Entry{}, ErrClosed
+	}
+	entry, _, _ := v.state.locateAmong(sweep, addr, index.Quick)
+	entry.Addr = addr
+	return entry, nil
+}
+
+// readAfter is the rest of read.
+func (v *View) readAfter(glanced index.Entry, sweep *index.Marks, buf []byte) (pack.Record, error) {
+	if glanced.Length > 0 {
+		if record, err := v.readEntry(glanced, buf); err == nil {
 			return record, nil
 		}
 	}
+	addr := glanced.Addr
 	entry, found, err := v.state.locateAmong(sweep, addr, index.Checked)
 	if err != nil {
 		return pack.Record{}, v.store.noteDamage(err)

@@ -65,6 +65,9 @@ func (r *repairer) mendedCopy(addr chunk.Addr) ([]byte, error) {
 }
 
 func (r *repairer) fetch(ctx context.Context, addr chunk.Addr) (chunk.Chunk, error) {
+	if r.store.opts.Repair == nil {
+		return chunk.Chunk{}, ErrNoCopy
+	}
 	packed, err := r.store.opts.Repair(ctx, addr)
 	if err != nil {
 		return chunk.Chunk{}, err

@@ -160,11 +160,11 @@ func (s *Store) linkInto(ctx context.Context, target *files.Dir, check notesChec
 func (s *Store) rescueInto(
 	ctx context.Context, target *files.Dir, check notesCheck, made *heldFiles,
 ) (head reflog.Head, _ error) {
-	view := s.View()
-	defer view.Release()
-	if view.released.Load() {
-		return head, ErrClosed
+	view, err := s.openedView()
+	if err != nil {
+		return head, err
 	}
+	defer view.Release()
 	if err := check(view.state.notes); err != nil {
 		return head, err
 	}

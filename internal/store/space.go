@@ -67,7 +67,18 @@ func (sp *space) spare() (spare, reserve int64) {
 	free, total := sp.onDisk()
 	indexed := indexBytes(saved.Index)
 	reserve = min(max(total/8, 2*indexed), 2*int64(limits.waitingBytes)+2*indexed+2*min(packed, limits.packBytes))
-	return free - reserve - int64(now.waitingBytes), reserve
+	return free - reserve - now.unwrittenBytes(), reserve
+}
+
+// unwrittenBytes includes the chunks that openings have yet to make, since their entries count as applied.
+func (st *state) unwrittenBytes() int64 {
+	bytes := st.waitingBytes
+	for _, o := range st.openings {
+		if !o.mayLack { // the others claim their room, or do without
+			bytes += o.size
+		}
+	}
+	return int64(bytes)
 }
 
 // Room describes the disk, in bytes.
@@ -94,7 +105,7 @@ func (s *Store) Room() Room {
 	if idle {
 		s.collector.turn.Release(1)
 	}
-	waiting := int64(s.state.Load().waitingBytes)
+	waiting := s.state.Load().unwrittenBytes()
 	return Room{
 		Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Free: spare + reserve,
 		Capacity: spare + waiting + s.dir.Bytes(), Loan: lendable(reserve), Collecting: !idle,

@@ -3,8 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,22 +18,24 @@ import (
 // checked that everything under them is there.
 type Stage struct {
 	store *Store
-	size  atomic.Int64
-	// spilled says, without the lock, that spill has been set.
-	spilled atomic.Bool
+	// spilled says, without the lock, that spill has been set. emptied is set before small loses its chunks.
+	spilled, emptied atomic.Bool
 	// resumable marks the one stage that may have begun with the files of partial copies.
 	resumable bool
 	// inherited counts the chunks that an earlier stage saved for this one.
 	inherited uint64
 	admitted  atomic.Bool
 
-	// mu guards the fields below. Puts to a spill share it. It may be held during I/O, but never with Store.mu.
-	mu    sync.RWMutex
-	small map[chunk.Addr][]byte
-	// borrowed is the stage's part of Store.lent.
-	borrowed int64
-	spill    *spill
-	closed   bool
+	// small has the chunks while they are in memory, where they weigh so many bytes. borrowed is the stage's part of
+	// Store.lent. They grow only under mu, and need it alone to shrink.
+	small            heldChunks
+	weight, borrowed atomic.Int64
+	size             atomic.Int64
+
+	// mu guards the fields below. Puts share it. It may be held during I/O, but never with Store.mu.
+	mu     sync.RWMutex
+	spill  *spill
+	closed bool
 }
 
 // NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
@@ -77,61 +77,72 @@ func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, ow
 }
 
 // putSmall keeps c in memory if there is room. Otherwise it moves the stage to disk, and leaves c to the caller.
-// Chunks that are not owned come in bulk, so they borrow no memory.
 func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done bool, err error) {
-	const overhead = 64
+	if st.hold(c, owned) {
+		return true, nil
+	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.closed {
-		return false, ErrClosed
+	if st.closed || st.spill != nil {
+		return false, nil
 	}
-	if _, held := st.small[c.Addr]; held || st.spill != nil {
-		return held, nil
+	return false, st.moveToDisk(ctx)
+}
+
+// hold reports whether c is in memory now. Chunks that are not owned come in bulk, so they borrow none.
+func (st *Stage) hold(c chunk.Chunk, owned bool) bool {
+	const overhead = 64
+	if _, held := st.small.get(c.Addr); held {
+		return true
 	}
-	excess := st.Size() + int64(len(c.Data)+overhead*len(st.small)-st.store.limits.stageBytes)
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	if st.closed || st.spill != nil {
+		return false
+	}
+	weight := int64(len(c.Data) + overhead)
+	excess := min(st.weight.Add(weight)-int64(st.store.limits.stageBytes), weight)
 	if excess > 0 && (!owned || !st.borrow(excess)) {
-		return false, st.moveToDisk(ctx)
+		return false
 	}
 	if !owned {
 		c.Data = bytes.Clone(c.Data)
 	}
-	if st.small == nil {
-		st.small = map[chunk.Addr][]byte{}
+	if st.small.add(c) {
+		st.size.Add(int64(len(c.Data)))
 	}
-	st.small[c.Addr] = c.Data
-	st.size.Add(int64(len(c.Data)))
-	return true, nil
+	return true
 }
 
-// borrow raises the stage's share of Store.lent to so many bytes. If it returns false, the stage must move to disk.
-// The caller holds mu.
+// borrow adds to the stage's share of Store.lent. If it returns false, the stage must move to disk. The caller shares mu.
 func (st *Stage) borrow(bytes int64) bool {
-	more := bytes - st.borrowed
-	st.borrowed = bytes
-	return st.store.lent.Add(more) <= st.store.limits.lentBytes
+	st.borrowed.Add(bytes)
+	return st.store.lent.Add(bytes) <= st.store.limits.lentBytes
 }
 
 // dropSmall frees the stage's memory. The caller holds mu.
 func (st *Stage) dropSmall() {
-	st.store.lent.Add(-st.borrowed)
-	st.small, st.borrowed = nil, 0
+	st.store.lent.Add(-st.borrowed.Swap(0))
+	st.emptied.Store(true)
+	st.small.clear()
 }
 
 // moveToDisk turns small into a spill. The caller holds mu.
 func (st *Stage) moveToDisk(ctx context.Context) error {
 	// Every put waits for this, so the chunks are compressed in parallel. They are written by one goroutine, because
 	// each further writer would start a pack of its own.
-	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
-	err := parallel.EachInBulk(len(addrs), func(i int) error {
-		packed[i] = chunk.Pack(st.small[addrs[i]])
+	chunks := st.small.list()
+	packed := make([]chunk.Packed, len(chunks))
+	err := parallel.EachInBulk(len(chunks), func(i int) error {
+		packed[i] = chunk.Pack(chunks[i].Data)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	onDisk := newSpill(st.store)
-	for i, addr := range addrs {
-		if _, err := onDisk.add(ctx, chunk.Chunk{Addr: addr, Data: st.small[addr]}, packed[i]); err != nil {
+	for i, c := range chunks {
+		if _, err := onDisk.add(ctx, c, packed[i]); err != nil {
 			onDisk.release()
 			return err
 		}
@@ -150,11 +161,17 @@ func (st *Stage) Holds(addr chunk.Addr) (bool, error) {
 
 // find is Holds, and also says whether the chunk is known to be a leaf. Only a stage on disk knows that.
 func (st *Stage) find(addr chunk.Addr) (held, leaf bool, err error) {
+	if _, held := st.small.get(addr); held || st.isAllInMemory() {
+		return held, false, nil
+	}
 	st.mu.RLock()
 	defer st.mu.RUnlock()
 	entry, held, err := st.locate(addr)
 	return held, entry.Leaf, err
 }
+
+// isAllInMemory reports that small has had all the stage's chunks until now, so a miss there needs no lock.
+func (st *Stage) isAllInMemory() bool { return !st.emptied.Load() && !st.spilled.Load() }
 
 // locate looks a chunk up in the stage itself. The entry is zero while the stage is in memory. The caller holds mu.
 func (st *Stage) locate(addr chunk.Addr) (entry index.Entry, held bool, err error) {
@@ -164,7 +181,7 @@ func (st *Stage) locate(addr chunk.Addr) (entry index.Entry, held bool, err erro
 	case st.spill != nil:
 		return st.spill.locate(addr)
 	}
-	_, held = st.small[addr]
+	_, held = st.small.get(addr)
 	return entry, held, nil
 }
 
@@ -176,7 +193,8 @@ func (st *Stage) Peek(addr chunk.Addr) (packed chunk.Packed, held bool, err erro
 	if held && st.spill != nil {
 		packed, err = st.spill.readPacked(entry)
 	} else if held {
-		packed = chunk.Pack(st.small[addr])
+		data, _ := st.small.get(addr)
+		packed = chunk.Pack(data)
 	}
 	return packed, held, err
 }
@@ -193,6 +211,9 @@ func (st *Stage) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 
 // own is Get for the chunks of the stage itself.
 func (st *Stage) own(addr chunk.Addr) (data []byte, held bool, err error) {
+	if data, held := st.small.get(addr); held || st.isAllInMemory() {
+		return data, held, nil
+	}
 	st.mu.RLock()
 	defer st.mu.RUnlock()
 	entry, held, err := st.locate(addr)
@@ -200,7 +221,8 @@ func (st *Stage) own(addr chunk.Addr) (data []byte, held bool, err error) {
 		data, err = st.spill.read(entry)
 		return data, true, err
 	}
-	return st.small[addr], held, err
+	data, _ = st.small.get(addr)
+	return data, held, err
 }
 
 // snapshot moves the stage to disk if need be, and returns its chunks so far. The caller must release the result.

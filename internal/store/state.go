@@ -25,11 +25,15 @@ type state struct {
 	// sweep, if not nil, hides the chunks that a pass is removing.
 	sweep *index.Marks
 
-	// waiting are the steps that no flush has made durable yet. waitingBytes is the sum of their weights.
+	// waiting are the steps that no flush has made durable yet. waitingBytes is the sum of their weights, and
+	// heaviest the greatest.
 	waiting      []*step
 	waitingBytes int
+	heaviest     int
 	// lastAdmitted is the last of them that came from a stage, or nil.
 	lastAdmitted *step
+	// openings are those of them whose chunks are still to come, in order.
+	openings []*opening
 	// recent has the latest records up to the head, including those of all waiting steps.
 	recent []Record
 
@@ -43,6 +47,8 @@ type step struct {
 	segment.Step
 	fresh    []freshChunk
 	admitted bool
+	// opening is set, under Store.mu, until the step has its chunks. See opening.go.
+	opening *opening
 	// head is the head after the entry, if there is one.
 	head reflog.Head
 }
@@ -79,13 +85,15 @@ func stateOf(saved *catalog, held *fileSet) *state {
 
 // add applies a step to a state that is not yet published. If the step has an entry, the refs must have been forked.
 func (st *state) add(p *step) {
-	st.waiting, st.waitingBytes = append(st.waiting, p), st.waitingBytes+p.weight()
+	weight := p.weight()
+	st.waiting, st.waitingBytes, st.heaviest = append(st.waiting, p), st.waitingBytes+weight, max(st.heaviest, weight)
 	if p.admitted {
 		st.lastAdmitted = p
 	}
-	for _, c := range p.fresh {
-		st.unflushed.Add(c.Addr, c.Data)
+	if p.opening != nil {
+		st.openings = append(st.openings, p.opening)
 	}
+	st.addUnflushed(p.fresh)
 	st.notes = withNotes(st.notes, p.Notes)
 	if p.Entry == nil {
 		return
@@ -98,6 +106,12 @@ func (st *state) add(p *step) {
 		} else if change.Kind == reflog.Delete {
 			st.refCount--
 		}
+	}
+}
+
+func (st *state) addUnflushed(fresh []freshChunk) {
+	for _, c := range fresh {
+		st.unflushed.Add(c.Addr, c.Data)
 	}
 }
 

@@ -8,6 +8,8 @@
 // sorted files of the index and of the refs, and names all files in a new manifest (flush.go). A start reads the
 // manifest and replays the log beyond it (open.go). No byte of a file is ever overwritten.
 //
+// A step with many chunks shows before they are made, and is flushed only with them (opening.go).
+//
 // Chunks too many for one step gather in a stage, and are admitted together (stage.go, admit.go). Garbage is removed by
 // a collection pass, which marks and sweeps while writers go on (collect.go, mark.go, sweep.go, barrier.go).
 package store
@@ -52,6 +54,8 @@ type Options struct {
 	// SyncInterval is how long an applied entry may wait for the disk. With zero the store does nothing in the
 	// background, and entries wait until Sync is called or too many have gathered.
 	SyncInterval time.Duration
+	// RecentBytes bounds the edited chunks that stay in memory after their flush.
+	RecentBytes int64
 	// Repair fetches a chunk that is damaged here. It may be nil.
 	Repair func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error)
 	Logger *slog.Logger
@@ -87,6 +91,8 @@ type limits struct {
 	deadBytes int64
 	// openFiles is how many files a start keeps open.
 	openFiles int
+	// sortedKeys is how many keys a sorter keeps in memory.
+	sortedKeys int
 }
 
 func defaultLimits() limits {
@@ -96,6 +102,7 @@ func defaultLimits() limits {
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
 		stageBytes: 4 << 20, stageEntries: 48 << 10, lentBytes: 48 << 20,
 		smallStore: 16 << 10, deltaBytes: 512, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
+		sortedKeys: 512 << 10,
 	}
 }
 
@@ -107,12 +114,14 @@ type Store struct {
 	limits  limits
 	dir     *files.Dir
 	buffers bufferPool
+	recent  recentEdits
 	lag     latency.Histogram
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc
 
 	flusher   flusher
+	opener    opener
 	merger    merger
 	collector collector
 	barrier   writeBarrier

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
-	"slices"
 	"sync"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/store/index"
 )
 
 // Verified is the result of Verify.
@@ -52,14 +49,16 @@ func (s *Store) VerifyBackup(ctx context.Context, progress func(done, total uint
 func (s *Store) verify(ctx context.Context, progress func(done, total uint64), isBackup bool) (Verified, error) {
 	ctx, cancel := s.untilClosed(ctx)
 	defer cancel()
+	ctx = turns.With(ctx, &turns.Task{Kind: turns.Bulk})
 	repairs := s.repairer.count.Load()
-	view := s.View()
+	view, err := s.openedView()
+	if err != nil {
+		return Verified{}, err
+	}
 	defer view.Release()
+	view.readsTheDisk = true
 	v := &verifier{view: view, progress: progress, lost: map[chunk.Addr]error{}}
 	v.result = Verified{Position: view.Head().Position, Partial: !view.HasAll(), Problems: []string{}}
-	if view.released.Load() {
-		return v.result, ErrClosed
-	}
 	v.report(s.CheckFiles())
 	v.checkRefs(ctx)
 	v.checkLog(ctx)
@@ -138,7 +137,7 @@ func (v *verifier) checkRefs(ctx context.Context) {
 			err = v.view.store.noteDamage(fmt.Errorf("%w: %w", ErrCorrupt, err))
 		}
 		v.report(err)
-		if err != nil || ctx.Err() != nil {
+		if err != nil || turns.SmallStep(ctx) != nil {
 			return
 		}
 		v.result.Refs++
@@ -166,7 +165,7 @@ func (v *verifier) checkLog(ctx context.Context) {
 	v.report(err)
 	for item, err := range whileOpen(v.view, onDisk.entries(now.saved.oldest())) {
 		v.report(err)
-		if err != nil || ctx.Err() != nil {
+		if err != nil || turns.SmallStep(ctx) != nil {
 			return
 		}
 		entry := item.Entry
@@ -183,63 +182,6 @@ func (v *verifier) checkLog(ctx context.Context) {
 	}
 	if last != now.head.Hash {
 		v.report(errors.New("the log does not end at the head"))
-	}
-}
-
-func (v *verifier) checkChunks(ctx context.Context) {
-	const batchSize = 1024
-	// Half of the cores are left to queries.
-	ways := max(1, min(runtime.GOMAXPROCS(0)/2, 8))
-	var addrs []chunk.Addr
-	check := func() {
-		batches := slices.Collect(slices.Chunk(addrs, batchSize))
-		v.report(parallel.EachInBulk(len(batches), func(i int) error {
-			v.checkBatch(ctx, batches[i])
-			return nil
-		}))
-		addrs = addrs[:0]
-	}
-	add := func(addr chunk.Addr) {
-		addrs = append(addrs, addr)
-		if len(addrs) == ways*batchSize {
-			check()
-		}
-	}
-	now := v.view.state
-	for _, p := range now.waiting {
-		for _, c := range p.fresh {
-			add(c.Addr)
-		}
-	}
-	for _, entry := range now.flushed.AppendValues(nil) {
-		add(entry.Addr)
-	}
-	for _, run := range now.saved.Index {
-		for entry, err := range whileOpen(v.view, index.Visible(run, now.sweep)) {
-			v.report(err)
-			if err != nil || ctx.Err() != nil {
-				break
-			}
-			add(entry.Addr)
-		}
-	}
-	check()
-}
-
-func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
-	var size int64
-	for _, addr := range batch {
-		n, err := v.checkChunk(ctx, addr)
-		if !v.noteLost(addr, err) {
-			v.report(err)
-		}
-		size += int64(n)
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.result.Chunks, v.result.Bytes = v.result.Chunks+uint64(len(batch)), v.result.Bytes+size
-	if v.progress != nil {
-		v.progress(v.result.Chunks, v.view.state.chunkCount())
 	}
 }
 
@@ -285,25 +227,4 @@ func (v *verifier) collectLost(ctx context.Context, opts CollectOptions) {
 			v.report(problem)
 		}
 	}
-}
-
-func (v *verifier) checkChunk(ctx context.Context, addr chunk.Addr) (size int, err error) {
-	format := v.view.store.opts.Format
-	data, err := v.view.Get(ctx, addr)
-	if err == nil {
-		if _, err = chunk.Verify(format, addr, data); err != nil && v.view.store.opts.Repair != nil {
-			data, err = v.view.store.repairer.fetchAndMend(ctx, addr, err)
-		}
-	}
-	if err != nil {
-		return 0, err
-	}
-	children, err := format.Children(nil, data)
-	if err == nil {
-		err = v.absent(children...)
-	}
-	if err != nil {
-		return len(data), fmt.Errorf("under chunk %s: %w", addr, err)
-	}
-	return len(data), nil
 }

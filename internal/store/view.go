@@ -17,6 +17,8 @@ type View struct {
 	released atomic.Bool
 	// isOptional says that nobody needs what the view's sequences read, so their damage is not held against the store.
 	isOptional bool
+	// readsTheDisk makes it read a flushed chunk even if that is still in memory.
+	readsTheDisk bool
 }
 
 var _ repo.View = (*View)(nil)
@@ -106,7 +108,7 @@ func whileOpen[T any](v *View, sequence iter.Seq2[T, error]) iter.Seq2[T, error]
 func (v *View) Landmarks() (present []chunk.Addr, _ error) {
 	now := v.state
 	add := func(target chunk.Addr) {
-		if now.surelyHas(target) {
+		if now.surelyHas(target) || now.hasOpened(target) {
 			present = append(present, target)
 		}
 	}

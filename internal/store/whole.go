@@ -7,24 +7,42 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// checkWhole returns those of chunks that are new. It fails if a root, or a child of a new chunk, would still be absent
-// once they are stored. The caller holds mu.
-//
-// It looks addresses up in two batches, first the chunks and then their children. Each look-up costs a cache miss or
-// two, and in a batch those overlap.
+// wholeness checks that chunks can join a state without breaking the rule that a chunk is present only with all under it.
+type wholeness struct {
+	store *Store
+	now   *state
+	// later has chunks of the state that count as absent.
+	later map[chunk.Addr]bool
+	// shade is given each address before it is looked up, since the writer will build on the chunks that are found.
+	shade func(...chunk.Addr)
+	// addrs is memory that the checks reuse.
+	addrs *[]chunk.Addr
+}
+
+// checkWhole is wholeness.check for a caller that holds mu.
 func (s *Store) checkWhole(
 	now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr,
 ) ([]freshChunk, error) {
+	return wholeness{store: s, now: now, shade: s.barrier.shade, addrs: &s.addrs}.check(chunks, edits, roots)
+}
+
+// check returns those of chunks that are new. It fails if a root, or a child of a new chunk, would still be absent
+// once they are stored.
+//
+// It looks addresses up in two batches, first the chunks and then their children. Each look-up costs a cache miss or
+// two, and in a batch those overlap.
+func (w wholeness) check(chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr) ([]freshChunk, error) {
+	s := w.store
 	// unstored has the chunks and bases that the store lacks. The value is true once the chunk is in fresh.
 	unstored := make(map[chunk.Addr]bool, len(chunks))
-	addrs := s.addrs[:0]
+	addrs := (*w.addrs)[:0]
 	for i, c := range chunks {
 		addrs = append(addrs, c.Addr)
 		if i < len(edits) && !edits[i].Base.IsZero() {
 			addrs = append(addrs, edits[i].Base)
 		}
 	}
-	addrs, err := s.unfound(now, addrs)
+	addrs, err := w.unfound(addrs)
 	if err != nil {
 		return nil, err
 	}
@@ -58,30 +76,36 @@ func (s *Store) checkWhole(
 		}
 	}
 	if cap(needed) <= manyAddrs {
-		s.addrs = needed
+		*w.addrs = needed
 	}
 	needed = slices.DeleteFunc(needed, func(addr chunk.Addr) bool { return unstored[addr] })
-	return fresh, s.checkPresent(now, needed)
+	return fresh, w.checkPresent(needed)
 }
 
-// unfound is state.unfound for a writer that will build on the chunks that are found, so it shades them first.
-func (s *Store) unfound(now *state, addrs []chunk.Addr) ([]chunk.Addr, error) {
-	s.barrier.shade(addrs...)
-	addrs, err := now.unfound(addrs)
-	return addrs, s.noteDamage(err)
+// unfound cuts addrs down, in place, to those that may be absent.
+func (w wholeness) unfound(addrs []chunk.Addr) ([]chunk.Addr, error) {
+	w.shade(addrs...)
+	var later []chunk.Addr
+	for i := 0; i < len(addrs) && len(w.later) > 0; i++ {
+		if w.later[addrs[i]] {
+			later = append(later, addrs[i])
+		}
+	}
+	addrs, err := w.now.unfound(addrs)
+	return append(addrs, later...), w.store.noteDamage(err)
 }
 
 // checkPresent fails with a *chunk.MissingError unless all of addrs, which it overwrites, are present.
-func (s *Store) checkPresent(now *state, addrs []chunk.Addr) error {
-	doubtful, err := s.unfound(now, addrs)
+func (w wholeness) checkPresent(addrs []chunk.Addr) error {
+	doubtful, err := w.unfound(addrs)
 	if err != nil {
 		return err
 	}
 	var missing absentees
 	for _, addr := range doubtful {
-		if present, err := now.has(addr); err != nil {
-			return s.noteDamage(err)
-		} else if !present {
+		if present, err := w.now.has(addr); err != nil {
+			return w.store.noteDamage(err)
+		} else if !present || w.later[addr] {
 			missing.add(addr)
 		}
 	}

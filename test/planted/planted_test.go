@@ -51,7 +51,7 @@ var bugs = []struct {
 		{"store/replace.go", "head, []*refs.Run{run}, run.Count", "head, append(next.Refs, run), run.Count"},
 	}, random, "TestFollowersPastTheirHoldAreResynced"},
 	{"skip the child check", []edit{
-		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
+		{"store/whole.go", "return fresh, w.checkPresent(needed)", "return fresh, nil"},
 	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
 		{"replication/protocol/follower.go", "case e.Position <= head.Position ||", "case false ||"},
@@ -78,7 +78,7 @@ var bugs = []struct {
 	{"answer only from a caching relay's own store", []edit{noPassingUp}, "TestALongTransaction/below", ""},
 	{"answer only from a wiped relay's own store", []edit{noPassingUp}, "TestATransactionMovesToARelay", ""},
 	{"take an orphan for present", []edit{
-		{"store/whole.go", "return fresh, s.checkPresent(now, needed)", "return fresh, nil"},
+		{"store/whole.go", "return fresh, w.checkPresent(needed)", "return fresh, nil"},
 	}, "TestABranchIsCreatedAgainAtAnOrphan", ""},
 	{"trust the cache", []edit{
 		{"replication/diskcache/segment.go", "checksum(addr, packed) == binary.LittleEndian.Uint64(record[4:])",

@@ -12,7 +12,10 @@ import (
 const maxHelpers = 3
 
 // maxBulkHelpers is that bound for EachInBulk, whose pieces each take milliseconds or more.
-const maxBulkHelpers = 11
+const maxBulkHelpers = 19
+
+// One core in sparedPart gets no helper. While it is idle it hears the network at once, and long work need not take turns.
+const sparedPart = 8
 
 // helpers counts the helping goroutines of all calls, since they share the process's cores.
 var helpers atomic.Int64
@@ -27,8 +30,25 @@ func BulkWays() int { return min(runtime.GOMAXPROCS(0), 1+maxBulkHelpers) }
 // The caller works too, and waits only for calls that have begun: where no core is free it does all of them itself.
 func Each(n int, do func(i int) error) error { return each(n, maxHelpers, do) }
 
+// All is Each for different calls.
+func All(calls ...func() error) error {
+	return Each(len(calls), func(i int) error { return calls[i]() })
+}
+
 // EachInBulk is Each on more cores, for calls that take long.
 func EachInBulk(n int, do func(i int) error) error { return each(n, maxBulkHelpers, do) }
+
+// InShares is EachInBulk for items that are too quick to be handed out singly. Each call takes those from first up to end.
+// It uses at most one core for each worthACore of them.
+func InShares(n, worthACore int, do func(first, end int) error) error {
+	const sharesPerWay = 8 // so that a core which begins late, or meets slow items, takes fewer
+	ways := min(n/worthACore, 1+maxBulkHelpers)
+	if ways <= 1 {
+		return do(0, n)
+	}
+	shares := min(n, sharesPerWay*ways)
+	return each(shares, int64(ways-1), func(i int) error { return do(i*n/shares, (i+1)*n/shares) })
+}
 
 func each(n int, mostHelpers int64, do func(i int) error) error {
 	j := &job{n: int64(n), mostHelpers: mostHelpers, do: do}
@@ -50,22 +70,50 @@ type job struct {
 	taken      atomic.Int64
 	unfinished sync.WaitGroup
 	failure    atomic.Pointer[error]
-	// recruited is how many helpers the caller has started, up to mostHelpers.
-	recruited, mostHelpers int64
+	// recruited is how many helpers have been started, up to mostHelpers. coming counts the goroutines that are on their
+	// way to a call.
+	recruited, coming atomic.Int64
+	mostHelpers       int64
+	// cores is how many all calls may use. It is zero until a helper is wanted, since asking takes a lock.
+	cores int64
 }
 
-// recruit starts helpers, as far as there are cores and calls left for them.
+// recruit starts helpers, as far as there are cores and calls left for them. Its caller is about to take a call too.
 func (j *job) recruit() {
-	for ; j.recruited < min(j.n-j.taken.Load()-1, j.mostHelpers); j.recruited++ {
-		if helpers.Add(1) >= int64(runtime.GOMAXPROCS(0)) {
+	if j.recruited.Load() < j.mostHelpers {
+		j.coming.Add(1)
+		j.recruitAndArrive()
+	}
+}
+
+func (j *job) recruitAndArrive() {
+	defer j.coming.Add(-1)
+	for {
+		count := j.recruited.Load()
+		if count == j.mostHelpers || j.taken.Load()+j.coming.Load() >= j.n {
+			return
+		} else if j.cores == 0 {
+			all := int64(runtime.GOMAXPROCS(0))
+			j.cores = all - all/sparedPart
+		}
+		if helpers.Add(1) >= j.cores {
 			helpers.Add(-1)
 			return
 		}
-		go func() {
-			defer helpers.Add(-1)
-			for j.next() {
-			}
-		}()
+		if j.recruited.CompareAndSwap(count, count+1) {
+			j.coming.Add(1)
+			Go(j.help)
+		} else {
+			helpers.Add(-1)
+		}
+	}
+}
+
+// help begins by recruiting too, since waking a thread takes 20 µs in a virtual machine.
+func (j *job) help() {
+	defer helpers.Add(-1)
+	for j.recruitAndArrive(); j.next(); {
+		j.recruit()
 	}
 }
 

@@ -8,3 +8,8 @@ package sha512x8
 //
 //go:noescape
 func blocksAVX512(state *[8][8]uint64, data *[8]*byte, count int)
+
+// blocksAVX2 is blocksAVX512 for the first four lanes.
+//
+//go:noescape
+func blocksAVX2(state *[8][8]uint64, data *[8]*byte, count int)

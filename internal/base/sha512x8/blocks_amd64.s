@@ -2455,3 +2455,947 @@ block:
 	JNZ         block
 	VZEROUPPER
 	RET
+
+// func blocksAVX2(state *[8][8]uint64, data *[8]*byte, count int)
+// Requires: AVX, AVX2
+TEXT ·blocksAVX2(SB), $2592-24
+	MOVQ state+0(FP), AX
+	MOVQ data+8(FP), CX
+	MOVQ count+16(FP), DX
+	XORQ BX, BX
+	LEAQ 31(SP), SI
+	ANDQ $-32, SI
+
+block:
+	MOVQ        (CX), DI
+	VMOVDQU     (DI)(BX*1), Y8
+	VPSHUFB     byteSwap<>+0(SB), Y8, Y8
+	MOVQ        8(CX), DI
+	VMOVDQU     (DI)(BX*1), Y9
+	VPSHUFB     byteSwap<>+0(SB), Y9, Y9
+	MOVQ        16(CX), DI
+	VMOVDQU     (DI)(BX*1), Y10
+	VPSHUFB     byteSwap<>+0(SB), Y10, Y10
+	MOVQ        24(CX), DI
+	VMOVDQU     (DI)(BX*1), Y11
+	VPSHUFB     byteSwap<>+0(SB), Y11, Y11
+	VPUNPCKLQDQ Y9, Y8, Y12
+	VPUNPCKHQDQ Y9, Y8, Y13
+	VPUNPCKLQDQ Y11, Y10, Y14
+	VPUNPCKHQDQ Y11, Y10, Y15
+	VPERM2I128  $0x20, Y14, Y12, Y8
+	VPERM2I128  $0x31, Y14, Y12, Y10
+	VPERM2I128  $0x20, Y15, Y13, Y9
+	VPERM2I128  $0x31, Y15, Y13, Y11
+	VMOVDQA     Y8, (SI)
+	VMOVDQA     Y9, 32(SI)
+	VMOVDQA     Y10, 64(SI)
+	VMOVDQA     Y11, 96(SI)
+	ADDQ        $0x20, BX
+	MOVQ        (CX), DI
+	VMOVDQU     (DI)(BX*1), Y8
+	VPSHUFB     byteSwap<>+0(SB), Y8, Y8
+	MOVQ        8(CX), DI
+	VMOVDQU     (DI)(BX*1), Y9
+	VPSHUFB     byteSwap<>+0(SB), Y9, Y9
+	MOVQ        16(CX), DI
+	VMOVDQU     (DI)(BX*1), Y10
+	VPSHUFB     byteSwap<>+0(SB), Y10, Y10
+	MOVQ        24(CX), DI
+	VMOVDQU     (DI)(BX*1), Y11
+	VPSHUFB     byteSwap<>+0(SB), Y11, Y11
+	VPUNPCKLQDQ Y9, Y8, Y12
+	VPUNPCKHQDQ Y9, Y8, Y13
+	VPUNPCKLQDQ Y11, Y10, Y14
+	VPUNPCKHQDQ Y11, Y10, Y15
+	VPERM2I128  $0x20, Y14, Y12, Y8
+	VPERM2I128  $0x31, Y14, Y12, Y10
+	VPERM2I128  $0x20, Y15, Y13, Y9
+	VPERM2I128  $0x31, Y15, Y13, Y11
+	VMOVDQA     Y8, 128(SI)
+	VMOVDQA     Y9, 160(SI)
+	VMOVDQA     Y10, 192(SI)
+	VMOVDQA     Y11, 224(SI)
+	ADDQ        $0x20, BX
+	MOVQ        (CX), DI
+	VMOVDQU     (DI)(BX*1), Y8
+	VPSHUFB     byteSwap<>+0(SB), Y8, Y8
+	MOVQ        8(CX), DI
+	VMOVDQU     (DI)(BX*1), Y9
+	VPSHUFB     byteSwap<>+0(SB), Y9, Y9
+	MOVQ        16(CX), DI
+	VMOVDQU     (DI)(BX*1), Y10
+	VPSHUFB     byteSwap<>+0(SB), Y10, Y10
+	MOVQ        24(CX), DI
+	VMOVDQU     (DI)(BX*1), Y11
+	VPSHUFB     byteSwap<>+0(SB), Y11, Y11
+	VPUNPCKLQDQ Y9, Y8, Y12
+	VPUNPCKHQDQ Y9, Y8, Y13
+	VPUNPCKLQDQ Y11, Y10, Y14
+	VPUNPCKHQDQ Y11, Y10, Y15
+	VPERM2I128  $0x20, Y14, Y12, Y8
+	VPERM2I128  $0x31, Y14, Y12, Y10
+	VPERM2I128  $0x20, Y15, Y13, Y9
+	VPERM2I128  $0x31, Y15, Y13, Y11
+	VMOVDQA     Y8, 256(SI)
+	VMOVDQA     Y9, 288(SI)
+	VMOVDQA     Y10, 320(SI)
+	VMOVDQA     Y11, 352(SI)
+	ADDQ        $0x20, BX
+	MOVQ        (CX), DI
+	VMOVDQU     (DI)(BX*1), Y8
+	VPSHUFB     byteSwap<>+0(SB), Y8, Y8
+	MOVQ        8(CX), DI
+	VMOVDQU     (DI)(BX*1), Y9
+	VPSHUFB     byteSwap<>+0(SB), Y9, Y9
+	MOVQ        16(CX), DI
+	VMOVDQU     (DI)(BX*1), Y10
+	VPSHUFB     byteSwap<>+0(SB), Y10, Y10
+	MOVQ        24(CX), DI
+	VMOVDQU     (DI)(BX*1), Y11
+	VPSHUFB     byteSwap<>+0(SB), Y11, Y11
+	VPUNPCKLQDQ Y9, Y8, Y12
+	VPUNPCKHQDQ Y9, Y8, Y13
+	VPUNPCKLQDQ Y11, Y10, Y14
+	VPUNPCKHQDQ Y11, Y10, Y15
+	VPERM2I128  $0x20, Y14, Y12, Y8
+	VPERM2I128  $0x31, Y14, Y12, Y10
+	VPERM2I128  $0x20, Y15, Y13, Y9
+	VPERM2I128  $0x31, Y15, Y13, Y11
+	VMOVDQA     Y8, 384(SI)
+	VMOVDQA     Y9, 416(SI)
+	VMOVDQA     Y10, 448(SI)
+	VMOVDQA     Y11, 480(SI)
+	ADDQ        $0x20, BX
+	VMOVDQU     (AX), Y0
+	VMOVDQU     64(AX), Y1
+	VMOVDQU     128(AX), Y2
+	VMOVDQU     192(AX), Y3
+	VMOVDQU     256(AX), Y4
+	VMOVDQU     320(AX), Y5
+	VMOVDQU     384(AX), Y6
+	VMOVDQU     448(AX), Y7
+	LEAQ        roundConstants<>+0(SB), R8
+	XORQ        DI, DI
+
+early:
+	VPBROADCASTQ (R8)(DI*1), Y10
+	VPADDQ       (SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPXOR        Y5, Y6, Y10
+	VPAND        Y4, Y10, Y10
+	VPXOR        Y6, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSRLQ       $0x12, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPSLLQ       $0x2e, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y1, Y2, Y11
+	VPXOR        Y0, Y1, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y1, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSRLQ       $0x22, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPSLLQ       $0x1e, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VMOVDQA      (SI)(DI*4), Y10
+	VPADDQ       288(SI)(DI*4), Y10, Y10
+	VMOVDQA      32(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      448(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 512(SI)(DI*4)
+	VPBROADCASTQ 8(R8)(DI*1), Y10
+	VPADDQ       32(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPXOR        Y4, Y5, Y10
+	VPAND        Y3, Y10, Y10
+	VPXOR        Y5, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSRLQ       $0x12, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPSLLQ       $0x2e, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y0, Y1, Y11
+	VPXOR        Y7, Y0, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y0, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSRLQ       $0x22, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPSLLQ       $0x1e, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VMOVDQA      32(SI)(DI*4), Y10
+	VPADDQ       320(SI)(DI*4), Y10, Y10
+	VMOVDQA      64(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      480(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 544(SI)(DI*4)
+	VPBROADCASTQ 16(R8)(DI*1), Y10
+	VPADDQ       64(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPXOR        Y3, Y4, Y10
+	VPAND        Y2, Y10, Y10
+	VPXOR        Y4, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSRLQ       $0x12, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPSLLQ       $0x2e, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y7, Y0, Y11
+	VPXOR        Y6, Y7, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y7, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSRLQ       $0x22, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPSLLQ       $0x1e, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VMOVDQA      64(SI)(DI*4), Y10
+	VPADDQ       352(SI)(DI*4), Y10, Y10
+	VMOVDQA      96(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      512(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 576(SI)(DI*4)
+	VPBROADCASTQ 24(R8)(DI*1), Y10
+	VPADDQ       96(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPXOR        Y2, Y3, Y10
+	VPAND        Y1, Y10, Y10
+	VPXOR        Y3, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSRLQ       $0x12, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPSLLQ       $0x2e, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y6, Y7, Y11
+	VPXOR        Y5, Y6, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y6, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSRLQ       $0x22, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPSLLQ       $0x1e, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VMOVDQA      96(SI)(DI*4), Y10
+	VPADDQ       384(SI)(DI*4), Y10, Y10
+	VMOVDQA      128(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      544(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 608(SI)(DI*4)
+	VPBROADCASTQ 32(R8)(DI*1), Y10
+	VPADDQ       128(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPXOR        Y1, Y2, Y10
+	VPAND        Y0, Y10, Y10
+	VPXOR        Y2, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSRLQ       $0x12, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPSLLQ       $0x2e, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y5, Y6, Y11
+	VPXOR        Y4, Y5, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y5, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSRLQ       $0x22, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPSLLQ       $0x1e, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VMOVDQA      128(SI)(DI*4), Y10
+	VPADDQ       416(SI)(DI*4), Y10, Y10
+	VMOVDQA      160(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      576(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 640(SI)(DI*4)
+	VPBROADCASTQ 40(R8)(DI*1), Y10
+	VPADDQ       160(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPXOR        Y0, Y1, Y10
+	VPAND        Y7, Y10, Y10
+	VPXOR        Y1, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSRLQ       $0x12, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPSLLQ       $0x2e, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y4, Y5, Y11
+	VPXOR        Y3, Y4, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y4, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSRLQ       $0x22, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPSLLQ       $0x1e, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VMOVDQA      160(SI)(DI*4), Y10
+	VPADDQ       448(SI)(DI*4), Y10, Y10
+	VMOVDQA      192(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      608(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 672(SI)(DI*4)
+	VPBROADCASTQ 48(R8)(DI*1), Y10
+	VPADDQ       192(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPXOR        Y7, Y0, Y10
+	VPAND        Y6, Y10, Y10
+	VPXOR        Y0, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSRLQ       $0x12, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPSLLQ       $0x2e, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y3, Y4, Y11
+	VPXOR        Y2, Y3, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y3, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSRLQ       $0x22, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPSLLQ       $0x1e, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VMOVDQA      192(SI)(DI*4), Y10
+	VPADDQ       480(SI)(DI*4), Y10, Y10
+	VMOVDQA      224(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      640(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 704(SI)(DI*4)
+	VPBROADCASTQ 56(R8)(DI*1), Y10
+	VPADDQ       224(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPXOR        Y6, Y7, Y10
+	VPAND        Y5, Y10, Y10
+	VPXOR        Y7, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSRLQ       $0x12, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPSLLQ       $0x2e, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y2, Y3, Y11
+	VPXOR        Y1, Y2, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y2, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSRLQ       $0x22, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPSLLQ       $0x1e, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VMOVDQA      224(SI)(DI*4), Y10
+	VPADDQ       512(SI)(DI*4), Y10, Y10
+	VMOVDQA      256(SI)(DI*4), Y11
+	VPSRLQ       $0x01, Y11, Y8
+	VPSRLQ       $0x08, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x07, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x3f, Y11, Y9
+	VPSLLQ       $0x38, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      672(SI)(DI*4), Y11
+	VPSRLQ       $0x13, Y11, Y8
+	VPSRLQ       $0x3d, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x06, Y11, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x2d, Y11, Y9
+	VPSLLQ       $0x03, Y11, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y10, Y10
+	VMOVDQA      Y10, 736(SI)(DI*4)
+	ADDQ         $0x40, DI
+	CMPQ         DI, $0x00000200
+	JB           early
+
+late:
+	VPBROADCASTQ (R8)(DI*1), Y10
+	VPADDQ       (SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPXOR        Y5, Y6, Y10
+	VPAND        Y4, Y10, Y10
+	VPXOR        Y6, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSRLQ       $0x12, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPSLLQ       $0x2e, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y1, Y2, Y11
+	VPXOR        Y0, Y1, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y1, Y10, Y10
+	VPADDQ       Y10, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSRLQ       $0x22, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPSLLQ       $0x1e, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPBROADCASTQ 8(R8)(DI*1), Y10
+	VPADDQ       32(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPXOR        Y4, Y5, Y10
+	VPAND        Y3, Y10, Y10
+	VPXOR        Y5, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSRLQ       $0x12, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPSLLQ       $0x2e, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y0, Y1, Y11
+	VPXOR        Y7, Y0, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y0, Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSRLQ       $0x22, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPSLLQ       $0x1e, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPBROADCASTQ 16(R8)(DI*1), Y10
+	VPADDQ       64(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPXOR        Y3, Y4, Y10
+	VPAND        Y2, Y10, Y10
+	VPXOR        Y4, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSRLQ       $0x12, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPSLLQ       $0x2e, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y7, Y0, Y11
+	VPXOR        Y6, Y7, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y7, Y10, Y10
+	VPADDQ       Y10, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSRLQ       $0x22, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPSLLQ       $0x1e, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPBROADCASTQ 24(R8)(DI*1), Y10
+	VPADDQ       96(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPXOR        Y2, Y3, Y10
+	VPAND        Y1, Y10, Y10
+	VPXOR        Y3, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSRLQ       $0x12, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPSLLQ       $0x2e, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y6, Y7, Y11
+	VPXOR        Y5, Y6, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y6, Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSRLQ       $0x22, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPSLLQ       $0x1e, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ 32(R8)(DI*1), Y10
+	VPADDQ       128(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPXOR        Y1, Y2, Y10
+	VPAND        Y0, Y10, Y10
+	VPXOR        Y2, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSRLQ       $0x12, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y0, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPSLLQ       $0x2e, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y0, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y5, Y6, Y11
+	VPXOR        Y4, Y5, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y5, Y10, Y10
+	VPADDQ       Y10, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSRLQ       $0x22, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y4, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPSLLQ       $0x1e, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y4, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ 40(R8)(DI*1), Y10
+	VPADDQ       160(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPXOR        Y0, Y1, Y10
+	VPAND        Y7, Y10, Y10
+	VPXOR        Y1, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSRLQ       $0x12, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y7, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPSLLQ       $0x2e, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y7, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y4, Y5, Y11
+	VPXOR        Y3, Y4, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y4, Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSRLQ       $0x22, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y3, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPSLLQ       $0x1e, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y3, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ 48(R8)(DI*1), Y10
+	VPADDQ       192(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPXOR        Y7, Y0, Y10
+	VPAND        Y6, Y10, Y10
+	VPXOR        Y0, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSRLQ       $0x12, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y6, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPSLLQ       $0x2e, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y6, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y3, Y4, Y11
+	VPXOR        Y2, Y3, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y3, Y10, Y10
+	VPADDQ       Y10, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSRLQ       $0x22, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y2, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPSLLQ       $0x1e, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y2, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPBROADCASTQ 56(R8)(DI*1), Y10
+	VPADDQ       224(SI)(DI*4), Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPXOR        Y6, Y7, Y10
+	VPAND        Y5, Y10, Y10
+	VPXOR        Y7, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSRLQ       $0x12, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x29, Y5, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPSLLQ       $0x2e, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x17, Y5, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y2, Y3, Y11
+	VPXOR        Y1, Y2, Y10
+	VPAND        Y11, Y10, Y10
+	VPXOR        Y2, Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSRLQ       $0x22, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSRLQ       $0x27, Y1, Y12
+	VPXOR        Y12, Y8, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPSLLQ       $0x1e, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPSLLQ       $0x19, Y1, Y12
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	ADDQ         $0x40, DI
+	CMPQ         DI, $0x00000280
+	JB           late
+	VPADDQ       (AX), Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VPADDQ       64(AX), Y1, Y1
+	VMOVDQU      Y1, 64(AX)
+	VPADDQ       128(AX), Y2, Y2
+	VMOVDQU      Y2, 128(AX)
+	VPADDQ       192(AX), Y3, Y3
+	VMOVDQU      Y3, 192(AX)
+	VPADDQ       256(AX), Y4, Y4
+	VMOVDQU      Y4, 256(AX)
+	VPADDQ       320(AX), Y5, Y5
+	VMOVDQU      Y5, 320(AX)
+	VPADDQ       384(AX), Y6, Y6
+	VMOVDQU      Y6, 384(AX)
+	VPADDQ       448(AX), Y7, Y7
+	VMOVDQU      Y7, 448(AX)
+	DECQ         DX
+	JNZ          block
+	VZEROUPPER
+	RET

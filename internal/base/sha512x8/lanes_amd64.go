@@ -11,7 +11,7 @@ import (
 
 const (
 	lanes = 8
-	// fewestMessages are quicker in eight lanes than one after another.
+	// fewestMessages are quicker in eight lanes than one after another. Four lanes need twice as many.
 	fewestMessages = 3
 	// A message over longest is hashed alone. The other lanes would soon be idle, and assembly cannot be preempted.
 	longest = 128 << 10
@@ -24,11 +24,26 @@ var initial = [8]uint64{
 
 // Sum sets the sum of each message, in any order.
 func Sum(messages Messages) {
-	if messages.Len() < fewestMessages || !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW {
+	if width := widest(); messages.Len()*width >= fewestMessages*lanes {
+		sumInLanes(messages, width)
+	} else {
 		sumPlainly(messages)
-		return
 	}
-	h := hasher{messages: messages}
+}
+
+// widest is how many lanes the processor has.
+func widest() int {
+	switch {
+	case cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW:
+		return lanes
+	case cpu.X86.HasAVX2:
+		return lanes / 2
+	}
+	return 0
+}
+
+func sumInLanes(messages Messages, width int) {
+	h := hasher{messages: messages, width: width}
 	for h.step() {
 	}
 }
@@ -36,6 +51,7 @@ func Sum(messages Messages) {
 // hasher gives a lane the next message as soon as it has finished one.
 type hasher struct {
 	messages Messages
+	width    int
 	next     int
 	state    [8][lanes]uint64
 	lanes    [lanes]lane
@@ -53,7 +69,7 @@ type lane struct {
 // step hashes until a lane runs out of blocks. It reports whether there was anything to do.
 func (h *hasher) step() bool {
 	var shortest []byte
-	for l := range h.lanes {
+	for l := range h.width {
 		if blocks := h.refill(l); len(blocks) > 0 && (shortest == nil || len(blocks) < len(shortest)) {
 			shortest = blocks
 		}
@@ -62,14 +78,18 @@ func (h *hasher) step() bool {
 		return false
 	}
 	var data [lanes]*byte
-	for l := range h.lanes {
+	for l := range h.width {
 		data[l] = &shortest[0] // an idle lane must read something too
 		if blocks := h.lanes[l].blocks; len(blocks) > 0 {
 			data[l], h.lanes[l].blocks = &blocks[0], blocks[len(shortest):]
 		}
 	}
-	blocksAVX512(&h.state, &data, len(shortest)/sha512.BlockSize)
-	for l := range h.lanes {
+	if count := len(shortest) / sha512.BlockSize; h.width == lanes {
+		blocksAVX512(&h.state, &data, count)
+	} else {
+		blocksAVX2(&h.state, &data, count)
+	}
+	for l := range h.width {
 		if lane := &h.lanes[l]; lane.blocks != nil && len(lane.blocks)+lane.endSize == 0 {
 			h.finish(l)
 		}

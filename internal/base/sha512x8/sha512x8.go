@@ -1,5 +1,5 @@
 // Package sha512x8 computes the SHA-512 of many messages. With AVX-512 it takes eight at a time, each in a lane of the
-// vector registers. Elsewhere it uses the standard library.
+// vector registers, and with AVX2 four. Elsewhere it uses the standard library.
 package sha512x8
 
 //go:generate go run -C gen . -out ../blocks_amd64.s -stubs ../blocks_amd64.go -pkg sha512x8

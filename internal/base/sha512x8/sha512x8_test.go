@@ -18,6 +18,8 @@ func (l list) Len() int                            { return len(l.messages) }
 func (l list) Message(i int) []byte                { return l.messages[i] }
 func (l list) SetSum(i int, sum [sha512.Size]byte) { l.sums[i] = sum }
 
+var ways = map[string]func(Messages){"lanes": Sum, "plain": sumPlainly}
+
 func randomList(sizes []int) list {
 	l, random := list{sums: make([][sha512.Size]byte, len(sizes))}, rand.NewChaCha8([32]byte{})
 	for _, size := range sizes {
@@ -30,10 +32,13 @@ func randomList(sizes []int) list {
 }
 
 func requireAgreement(t require.TestingT, sizes []int) {
-	got, want := randomList(sizes), randomList(sizes)
-	Sum(got)
+	want := randomList(sizes)
 	sumPlainly(want)
-	require.Equal(t, want.sums, got.sums)
+	for name, sum := range ways {
+		got := randomList(sizes)
+		sum(got)
+		require.Equal(t, want.sums, got.sums, name)
+	}
 }
 
 func TestEveryPaddingAgreesWithTheStandardLibrary(t *testing.T) {
@@ -56,7 +61,7 @@ func BenchmarkSum(b *testing.B) {
 		total += sizes[i]
 	}
 	messages := randomList(sizes)
-	for name, sum := range map[string]func(Messages){"lanes": Sum, "plain": sumPlainly} {
+	for name, sum := range ways {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(total))
 			for b.Loop() {

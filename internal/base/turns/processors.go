@@ -11,23 +11,47 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// processors is how many there were at the last look. Each question to the runtime takes the scheduler's lock, for which
+// all goroutines that wake or sleep then wait.
+var processors atomic.Int64
+
 // idleProcessors is how many processors have nothing to run. It is negative if goroutines wait for one.
+// The goroutines of a task end their turns together. While one asks, the others take the last answer, and do not queue.
 func idleProcessors() int {
+	if !looking.CompareAndSwap(false, true) {
+		return int(lastIdle.Load())
+	}
+	defer looking.Store(false)
 	samples := []metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
 	}
 	metrics.Read(samples)
-	return runtime.GOMAXPROCS(0) - int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) //nolint:gosec // few
+	all := runtime.GOMAXPROCS(0)
+	processors.Store(int64(all))
+	idle := all - int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) //nolint:gosec // few
+	lastIdle.Store(int64(idle))
+	return idle
 }
 
-// nextLook is when hasBacklog may ask the runtime again, which takes the scheduler's lock.
+var (
+	looking  atomic.Bool
+	lastIdle atomic.Int64
+)
+
+// nextLook is when hasBacklog may ask the runtime again.
 var nextLook atomic.Int64
 
 // hasBacklog reports whether more goroutines wait to run than there are processors. Most calls do not look.
 func hasBacklog() bool {
 	due, at := nextLook.Load(), int64(now())
-	return at >= due && nextLook.CompareAndSwap(due, at+int64(pollInterval)) &&
-		idleProcessors() < -runtime.GOMAXPROCS(0)
+	if at < due || !nextLook.CompareAndSwap(due, at+int64(pollInterval)) {
+		return false
+	}
+	idle := int64(idleProcessors())
+	if idle > 1 { // the more there are, the longer it takes to fill them
+		nextLook.Store(at + min(idle*int64(pollInterval), int64(mostQuantum)))
+	}
+	return idle < -processors.Load()
 }
 
 // bell is an eventfd that the runtime's poller watches. The zero bell is that of a process that could open none.

@@ -13,7 +13,6 @@ package turns
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -33,7 +32,7 @@ var processStart = time.Now()
 func now() time.Duration { return time.Since(processStart) }
 
 func quantum() time.Duration {
-	return min(max(time.Duration(runtime.GOMAXPROCS(0))*pollInterval, leastQuantum), mostQuantum)
+	return min(max(time.Duration(processors.Load())*pollInterval, leastQuantum), mostQuantum)
 }
 
 // Kind is a sort of work that should not queue behind the other sorts.
@@ -44,6 +43,8 @@ const (
 	Read Kind = iota
 	Write
 	Feed
+	// Bulk is a clone, a fetch, a push or a check of a whole store.
+	Bulk
 )
 
 // Task is one statement or request. Several goroutines may work on it at once.
@@ -64,6 +65,9 @@ type taskKey struct{}
 
 // With returns a context whose Steps are those of t.
 func With(ctx context.Context, t *Task) context.Context { return context.WithValue(ctx, taskKey{}, t) }
+
+// Exempt returns a context whose Steps never wait. It is for short work that other tasks are waiting for.
+func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, taskKey{}, nil) }
 
 // Restart makes t stand for new work, so that very short requests need not each have a Task and a context.
 func (t *Task) Restart() {

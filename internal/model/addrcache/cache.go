@@ -1,13 +1,16 @@
 // Package addrcache keeps values that were decoded from chunks, by address and within a number of bytes.
 //
 // It is made for a process whose CPU caches are cold. An address is a hash, so it picks its own set, and a set is one
-// cache line: a miss reads that line, a hit one more, and neither takes a lock. Values leave by the clock algorithm.
+// cache line: a miss reads that line, a hit one more, and nothing takes a lock, since all cores of a big edit write at
+// once. Values leave by the clock algorithm.
 package addrcache
 
 import (
 	"encoding/binary"
-	"sync"
+	"runtime"
 	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -26,11 +29,11 @@ type Cache[V any] struct {
 	// crowded is set once the bytes have run out.
 	crowded atomic.Bool
 
-	// mu is for writers.
-	mu    sync.Mutex
-	bytes int64
-	// hand is the next set to take values from.
-	hand int
+	_ cpu.CacheLinePad // readers need only the fields above
+	// bytes may be over maxBytes while a Set is under way.
+	bytes atomic.Int64
+	// hand counts the sets that values have been taken from.
+	hand atomic.Uint64
 }
 
 // A tag only says which entries are worth a look, so it need not change together with its entry.
@@ -76,6 +79,33 @@ func (c *Cache[V]) Get(addr chunk.Addr) (value V, found bool) {
 		}
 	}
 	return value, false
+}
+
+// Touch brings what Get will read for some addresses into the CPU's caches. The loops that miss do nothing else, so their
+// loads overlap.
+func (c *Cache[V]) Touch(addrs []chunk.Addr) {
+	const usual = 32
+	sets, entries := make([]*set[V], 0, usual), make([]*entry[V], 0, usual)
+	for _, addr := range addrs {
+		s, _ := c.place(addr)
+		sets = append(sets, s)
+	}
+	for _, s := range sets {
+		s.refused.Load()
+	}
+	for _, addr := range addrs {
+		s, tag := c.place(addr)
+		for way := range ways {
+			if e := s.entries[way].Load(); s.tags[way].Load()&^used == tag && e != nil {
+				entries = append(entries, e)
+			}
+		}
+	}
+	var sum int64
+	for _, e := range entries {
+		sum += int64(e.addr[0]) + e.bytes
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Has reports whether the value at addr is kept. That does not count as a use.
@@ -124,14 +154,22 @@ func (c *Cache[V]) Set(addr chunk.Addr, value V) {
 		return
 	}
 	s, tag := c.place(addr)
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	way := s.wayFor(tag)
-	c.drop(s, way)
+	c.replace(s, way, nil)
 	c.makeRoom(e.bytes)
-	c.bytes += e.bytes
-	s.entries[way].Store(e)
+	c.replace(s, way, e)
 	s.tags[way].Store(tag)
+	c.makeRoom(0) // another writer may have taken the same room
+}
+
+// Delete drops the value at addr, if it is kept.
+func (c *Cache[V]) Delete(addr chunk.Addr) {
+	s, tag := c.place(addr)
+	for way := range ways {
+		if s.tags[way].Load()&^used == tag {
+			c.replace(s, way, nil)
+		}
+	}
 }
 
 // wayFor picks the way that has this tag, or else an empty one, or else the first without a recent hit.
@@ -161,20 +199,29 @@ func (s *set[V]) wasUsed(way int) bool { return s.tags[way].And(^uint32(used))&u
 
 // makeRoom drops the values that the hand finds unused. After one lap it drops any, so readers cannot keep it going.
 func (c *Cache[V]) makeRoom(room int64) {
-	for passed := 0; c.bytes+room > c.maxBytes; passed++ {
-		c.crowded.Store(true)
-		s := &c.sets[c.hand]
-		c.hand = (c.hand + 1) % len(c.sets)
-		for way := 0; way < ways && c.bytes+room > c.maxBytes; way++ {
+	for passed := 0; c.bytes.Load()+room > c.maxBytes; passed++ {
+		if !c.crowded.Load() {
+			c.crowded.Store(true)
+		}
+		s := &c.sets[(c.hand.Add(1)-1)%uint64(len(c.sets))]
+		for way := 0; way < ways && c.bytes.Load()+room > c.maxBytes; way++ {
 			if s.entries[way].Load() != nil && (!s.wasUsed(way) || passed >= len(c.sets)) {
-				c.drop(s, way)
+				c.replace(s, way, nil)
 			}
 		}
 	}
 }
 
-func (c *Cache[V]) drop(s *set[V], way int) {
-	if e := s.entries[way].Swap(nil); e != nil {
-		c.bytes -= e.bytes
+// replace takes nil to empty a way. Each entry leaves by exactly one swap, so the count of bytes never drifts.
+func (c *Cache[V]) replace(s *set[V], way int, e *entry[V]) {
+	if change := e.weight() - s.entries[way].Swap(e).weight(); change != 0 {
+		c.bytes.Add(change)
 	}
+}
+
+func (e *entry[V]) weight() int64 {
+	if e == nil {
+		return 0
+	}
+	return e.bytes
 }

@@ -17,12 +17,14 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// MaxSize bounds the uncompressed chunks of one bundle. It leaves room for the largest chunk at the end of a part.
-const MaxSize = patch.MaxSize
+// MaxSize bounds the uncompressed chunks of a part, and leaves room for the largest chunk at its end. The short bundle
+// of a record may unpack to patch.MaxSize.
+const MaxSize = chunk.MaxSize + 4<<20
 
 // A bundle without items is empty. Otherwise it is version(1) and then any number of:
 //
 //	patched(1) length bytes        bytes is a patch; a bundle has one at most
+//	signposts(1) length bytes      bytes is the signposts of that patch; it comes last
 //	whole(1) length bytes          bytes is a chunk.Packed
 //	delta(1) base(20) length bytes bytes is a chunk.Delta; only the logs of earlier releases have these
 //	record(1) length bytes         bytes is a chunk.Packed and its checksum, as a pack has them
@@ -35,6 +37,7 @@ const (
 	reference = 2
 	record    = 3
 	patched   = 4
+	signposts = 5
 )
 
 // Reference names a shipment that went ahead of an entry.
@@ -86,12 +89,18 @@ func (c *Contents) StoredBytes() (bytes int) {
 	return bytes
 }
 
+// DeclaredSize is the bytes that a long bundle says its chunks have. It is zero if they are few.
+func DeclaredSize(bundle []byte) int {
+	_, list, _ := splitOpenable(bundle)
+	return patch.DeclaredSize(list)
+}
+
 // IsInline reports whether a bundle carries all its chunks itself, and refers to no shipment. It unpacks nothing.
 func IsInline(bundle []byte) bool {
 	r := codec.NewReader(bundle[min(len(bundle), 1):]) // without the version
 	for r.More() {
 		switch r.Byte() {
-		case whole, patched:
+		case whole, patched, signposts:
 		case delta:
 			var base chunk.Addr
 			r.Fill(base[:])

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -54,13 +55,24 @@ func TestAWrongBitInABundlesFrameGivesNoChunks(t *testing.T) {
 		pack(t, graph, chunk.Addr{}, tree), pack(t, graph, tree.Root, graph.Edit(tree.Root)), pack(t, graph, tree.Root, graph.Amend(tree.Root)),
 	} {
 		const versionAndKind = 2
-		frame := len(packed) - len(codec.NewReader(packed[versionAndKind:]).Bytes())
-		for bit := range 8 * frame {
-			spoiled := bytes.Clone(packed)
-			spoiled[bit/8] ^= 1 << (bit % 8)
-			contents, err := bundle.Unpack(t.Context(), format, graph, spoiled)
-			require.Error(t, err, "bit %d", bit)
-			require.Empty(t, contents.Chunks, "bit %d", bit)
+		var frame []int
+		for r, at := codec.NewReader(packed[1:]), 0; r.More(); at = len(packed) - r.Len() {
+			r.Byte()
+			body := r.Bytes()
+			for ; at < len(packed)-r.Len()-len(body); at++ {
+				frame = append(frame, at)
+			}
+		}
+		require.Greater(t, len(frame), versionAndKind)
+		for _, at := range frame {
+			for bit := range 8 {
+				spoiled := bytes.Clone(packed)
+				spoiled[at] ^= 1 << bit
+				require.False(t, bundle.IsWorthOpening(spoiled), "byte %d, bit %d", at, bit)
+				contents, err := bundle.Unpack(t.Context(), format, graph, spoiled)
+				require.Error(t, err, "byte %d, bit %d", at, bit)
+				require.Empty(t, contents.Chunks, "byte %d, bit %d", at, bit)
+			}
 		}
 	}
 }
@@ -127,9 +139,22 @@ func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
 	require.GreaterOrEqual(t, deltas, 60, "each inner node is an edit")
 }
 
+func TestADensePatchMayBeLongerThanOtherRecords(t *testing.T) {
+	for leafSize, isDense := range map[int]bool{40: false, 400: true} {
+		graph := chunktest.NewGraph(1)
+		tree := graph.Tree(chunktest.Shape{Depth: 3, Fanout: 23, LeafSize: leafSize})
+		edit := graph.Scatter(graph.Scatter(graph.Scatter(tree.Root).Root).Root)
+		updates := []reflog.Update{{Expect: reflog.State{Incarnation: 1, Target: tree.Root}, Target: edit.Root}}
+		packed, fits, err := bundletest.Commit(graph, updates, edit.Chunks).Pack(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isDense, fits)
+		require.Equal(t, isDense, len(packed) > 300<<10, "%d bytes", len(packed))
+	}
+}
+
 func TestABundleCannotSwellPastItsLimit(t *testing.T) {
 	whole := codec.AppendBytes([]byte{0}, chunk.Pack(make([]byte, 1<<20)))
-	_, err := bundle.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat(whole, bundle.MaxSize>>20+1)...))
+	_, err := bundle.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat(whole, patch.MaxSize>>20+1)...))
 	require.ErrorContains(t, err, "over the limit")
 }
 
@@ -145,7 +170,7 @@ func FuzzUnpack(f *testing.F) {
 			require.Equal(t, format.Hash(c.Data), c.Addr)
 			size += len(c.Data)
 		}
-		require.LessOrEqual(t, size, bundle.MaxSize)
+		require.LessOrEqual(t, size, patch.MaxSize)
 	})
 }
 

@@ -2,7 +2,8 @@ package bundle
 
 import (
 	"bytes"
-	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/patch"
@@ -15,6 +16,7 @@ type childPairs struct {
 	keysBefore, keysAfter [][]byte
 	// parents are the chunks whose children are in before.
 	parents []oldParent
+	places  childPlaces
 }
 
 type oldParent struct {
@@ -46,35 +48,34 @@ func (p *childPairs) list(format chunk.Format, replaced []patch.Source, data []b
 
 // differInOnePlace is true for most nodes of a small commit, whose keys then need not be read.
 func (p *childPairs) differInOnePlace() bool {
-	same := 0
-	for same < min(len(p.before), len(p.after))-1 && p.before[same].Equal(&p.after[same]) {
-		same++
-	}
-	return len(p.before) == len(p.after) && slices.Equal(p.before[same+1:], p.after[same+1:])
+	same := min(chunk.SharedStart(p.before, p.after), len(p.after)-1)
+	return len(p.before) == len(p.after) && same+1+chunk.SharedStart(p.before[same+1:], p.after[same+1:]) == len(p.after)
 }
 
 // appendNew appends an item for each child that is new. The anchors are the children that both lists have, and those
 // that have the same key in both. What lies between two anchors in one list replaces what lies there in the other.
 func (p *childPairs) appendNew(items []item) []item {
-	var places childPlaces
+	p.places.reset()
 	next, unpaired := 0, 0
-	for i, addr := range p.after {
+	for i := 0; i < len(p.after); i++ {
+		addr := p.after[i]
 		if unpaired == i && next < len(p.before) && p.before[next].Equal(&addr) {
-			next, unpaired = next+1, i+1
+			shared := chunk.SharedStart(p.before[next:], p.after[i:])
+			next, unpaired, i = next+shared, i+shared, i+shared-1
 			continue
 		}
-		place, found := p.find(i, next, &places)
+		place, found := p.find(i, next)
 		switch {
 		case !found || place < next:
 			continue
 		case p.before[place] == addr:
-			items = p.appendStretch(items, span{next, place}, span{unpaired, i}, &places)
+			items = p.appendStretch(items, span{next, place}, span{unpaired, i})
 		default:
-			items = p.appendStretch(items, span{next, place + 1}, span{unpaired, i + 1}, &places)
+			items = p.appendStretch(items, span{next, place + 1}, span{unpaired, i + 1})
 		}
 		next, unpaired = place+1, i+1
 	}
-	return p.appendStretch(items, span{next, len(p.before)}, span{unpaired, len(p.after)}, &places)
+	return p.appendStretch(items, span{next, len(p.before)}, span{unpaired, len(p.after)})
 }
 
 // span is the places from first up to end.
@@ -85,33 +86,61 @@ func (s span) len() int { return s.end - s.first }
 // childPlaces finds an old child by its address or its key. It is filled when it is first needed.
 type childPlaces struct {
 	byAddr map[chunk.Addr]int
-	byKey  map[string]int
+	// byKey goes by hashes, since a wrong source costs only bytes.
+	byKey map[uint64]int
+}
+
+func (c *childPlaces) reset() {
+	clear(c.byAddr)
+	clear(c.byKey)
+}
+
+func (c *childPlaces) fill(children []chunk.Addr, keys [][]byte) {
+	if c.byAddr == nil {
+		c.byAddr, c.byKey = make(map[chunk.Addr]int, len(children)), make(map[uint64]int, len(keys))
+	}
+	for place, addr := range children {
+		c.byAddr[addr] = place
+		if key := keyAt(keys, place); key != nil {
+			c.byKey[xxh3.Hash(key)] = place
+		}
+	}
 }
 
 // find returns the place of the old child that has the address or else the key of after[i]. It is likely to be next.
-func (p *childPairs) find(i, next int, places *childPlaces) (place int, found bool) {
+func (p *childPairs) find(i, next int) (place int, found bool) {
 	addr, key := p.after[i], keyAt(p.keysAfter, i)
-	switch {
-	case next < len(p.before) && (p.before[next] == addr || key != nil && bytes.Equal(key, keyAt(p.keysBefore, next))):
-		return next, true
-	case next+1 < len(p.before) && p.before[next+1] == addr:
-		return next + 1, true
-	case next+1 < len(p.before) && i+1 < len(p.after) && p.before[next+1] == p.after[i+1]:
-		return 0, false // it stands in for the next, whatever its key
+	if place, found = p.findNearby(i, next); found {
+		return place, true
 	}
-	if places.byAddr == nil {
-		places.byAddr, places.byKey = make(map[chunk.Addr]int, len(p.before)), make(map[string]int, len(p.keysBefore))
-		for place, addr := range p.before {
-			places.byAddr[addr] = place
-			if key := keyAt(p.keysBefore, place); key != nil {
-				places.byKey[string(key)] = place
-			}
+	if next == len(p.before) && next == i {
+		return 0, false // the list has grown at its end
+	}
+	for later := i + 1; later < min(i+nearby, len(p.after)); later++ {
+		if _, found := p.findNearby(later, next); found {
+			return 0, false // it lies between two anchors, whatever its key
 		}
 	}
-	if place, found = places.byAddr[addr]; !found && key != nil {
-		place, found = places.byKey[string(key)]
+	if len(p.places.byAddr) == 0 {
+		p.places.fill(p.before, p.keysBefore)
+	}
+	if place, found = p.places.byAddr[addr]; !found && key != nil {
+		place, found = p.places.byKey[xxh3.Hash(key)]
 	}
 	return place, found
+}
+
+// nearby is more nodes than a split or a join mostly moves the boundaries of.
+const nearby = 6
+
+func (p *childPairs) findNearby(i, next int) (place int, found bool) {
+	key := keyAt(p.keysAfter, i)
+	for place = next; place < min(next+nearby, len(p.before)); place++ {
+		if p.before[place].Equal(&p.after[i]) || key != nil && bytes.Equal(key, keyAt(p.keysBefore, place)) {
+			return place, true
+		}
+	}
+	return 0, false
 }
 
 func keyAt(keys [][]byte, i int) []byte {
@@ -123,13 +152,14 @@ func keyAt(keys [][]byte, i int) []byte {
 
 // appendStretch appends the new children between two anchors, with sources among the ones that are gone. A child that
 // has only moved is left out.
-func (p *childPairs) appendStretch(items []item, gone, added span, places *childPlaces) []item {
+func (p *childPairs) appendStretch(items []item, gone, added span) []item {
 	for i := added.first; i < added.end; i++ {
-		if _, moved := places.byAddr[p.after[i]]; moved {
+		if _, moved := p.places.byAddr[p.after[i]]; moved {
 			continue
 		}
 		it := item{Chunk: chunk.Chunk{Addr: p.after[i]}}
 		near := p.near(i, gone, added)
+		it.Sources = make([]patch.Source, 0, min(max(near.len(), 0), patch.MaxSources))
 		for place := near.first; place < near.end; place++ {
 			// What is left of a range that was deleted comes from its two ends.
 			if place < near.first+patch.MaxSources/2 || place >= near.end-patch.MaxSources/2 {

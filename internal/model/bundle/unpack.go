@@ -79,6 +79,10 @@ func (u *unpacker) readItem(r *codec.Reader, bundleSize int) error {
 			u.patch = r.Bytes()
 			return nil
 		}
+	case signposts:
+		if r.Bytes(); u.patch != nil && !r.More() { // elsewhere it is a patch with a wrong bit
+			return nil
+		}
 	case whole:
 		packed := r.Bytes()
 		u.add(packed, chunk.Edit{}, 0)

@@ -47,16 +47,21 @@ func newItem(addr, replaced chunk.Addr) item {
 
 // walk yields each new chunk that the targets reach. A chunk comes before its children, so a node that applies the
 // entry early soon has the top of the tree. walk finds each chunk's sources from the lists of children: a new target
-// replaces the old one, and a new child the one that had its key or its place. So the old target reaches every source.
+// replaces the old one, and a new child the one that had its key or its place. So an old target reaches every source.
 // A wrong guess costs only bytes.
 func (c Commit) walk(ctx context.Context) iter.Seq2[item, error] {
-	var todo []item
+	return c.walkDown(ctx, c.roots(ctx), &childPairs{})
+}
+
+// roots returns the targets as a stack.
+func (c Commit) roots(ctx context.Context) (todo []item) {
 	for _, u := range slices.Backward(c.Updates) {
 		if !u.Target.IsZero() {
 			todo = append(todo, newItem(u.Target, u.Expect.Target))
 		}
 	}
-	return c.walkDown(ctx, todo, &childPairs{})
+	c.addMergedParents(ctx, todo)
+	return todo
 }
 
 // walkDown is walk from a stack of items. children is scratch space.
@@ -88,11 +93,18 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	if err := c.readSources(ctx, parent); err != nil {
 		return nil, err
 	}
-	if err := children.list(c.Format, parent.Sources, parent.Data); err != nil {
+	firstMerged := patch.FirstMerged(parent.Sources)
+	if err := children.list(c.Format, parent.Sources[:firstMerged], parent.Data); err != nil {
 		return nil, err
 	}
 	waiting := len(todo)
 	todo = children.appendNew(todo)
+	if merged := parent.Sources[firstMerged:]; len(merged) > 0 {
+		if err := children.list(c.Format, merged, parent.Data); err != nil {
+			return nil, err
+		}
+		todo = append(todo[:waiting], joinSides(todo[waiting:], children.appendNew(nil))...)
+	}
 	slices.Reverse(todo[waiting:])
 	return todo, nil
 }

@@ -138,10 +138,10 @@ func (e *MissingError) Error() string {
 // many places, that is nearly all that they share. It compares only nearby places, and so may keep some.
 func DropShared(children, base []Addr) []Addr {
 	const nearby = 8
-	for len(children) > 0 && len(base) > 0 && children[len(children)-1].Equal(&base[len(base)-1]) {
-		children, base = children[:len(children)-1], base[:len(base)-1]
-	}
-	kept := children[:0]
+	end := sharedEnd(children, base)
+	children, base = children[:len(children)-end], base[:len(base)-end]
+	kept, start := children[:0], SharedStart(children, base)
+	children, base = children[start:], base[start:]
 	// An edit may have replaced the first addresses of base, as many as were kept since the last shared one.
 	replaced := 0
 	for _, addr := range children {

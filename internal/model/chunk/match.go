@@ -29,8 +29,10 @@ type Matcher struct {
 
 // Next returns the first match whose first word lies in Data[from:end]. It may go on past end.
 func (m *Matcher) Next(from, end int) (_ Match, found bool) {
+	// A long base is slow to index, and most gaps in its runs are only an address long.
+	lostAfter := min(max(word, len(m.Base)/64), 2*AddrSize)
 	for at := from; at+word <= end; at += 1 + (at-from)/patience*indexStep {
-		shift, length := m.find(at, at-from > word)
+		shift, length := m.find(at, at-from > lostAfter)
 		if length == 0 {
 			continue
 		}

@@ -1,7 +1,6 @@
 package chunk
 
 import (
-	"encoding/binary"
 	"math"
 	"sort"
 )
@@ -15,43 +14,6 @@ type Node struct {
 	Weights []uint64
 	// Addrs has, at level 0, where addresses lie in Values.Bytes.
 	Addrs Offsets
-}
-
-// Offsets is a rising list of little-endian uint16s.
-type Offsets []byte
-
-// Len counts the offsets.
-func (o Offsets) Len() int { return len(o) / 2 }
-
-// At returns offset i.
-func (o Offsets) At(i int) int { return int(binary.LittleEndian.Uint16(o[2*i:])) }
-
-// Add appends an offset.
-func (o *Offsets) Add(offset int) { *o = binary.LittleEndian.AppendUint16(*o, uint16(offset)) }
-
-// Between returns the offsets from low on and below high.
-func (o Offsets) Between(low, high int) Offsets {
-	place := func(offset int) int { return 2 * sort.Search(o.Len(), func(i int) bool { return o.At(i) >= offset }) }
-	return o[place(low):place(high)]
-}
-
-func (o *Offsets) addShifted(more Offsets, shift int) {
-	*o = append(*o, more...)
-	for added := (*o)[len(*o)-len(more):]; shift != 0 && len(added) >= 2; added = added[2:] {
-		binary.LittleEndian.PutUint16(added, binary.LittleEndian.Uint16(added)+uint16(shift))
-	}
-}
-
-func (o Offsets) rise() bool {
-	last := uint16(0)
-	for ; len(o) >= 2; o = o[2:] {
-		offset := binary.LittleEndian.Uint16(o)
-		if offset < last {
-			return false
-		}
-		last = offset
-	}
-	return len(o) == 0
 }
 
 // Column is the keys or the values of a node, side by side. Offsets has where each begins, and then len(Bytes).
@@ -70,13 +32,13 @@ func (c *Column) reset() { c.Bytes, c.Offsets = c.Bytes[:0], append(c.Offsets[:0
 
 func (c *Column) addRun(from *Column, first, end int) {
 	start := from.Offsets.At(first)
-	c.Offsets.addShifted(from.Offsets[2*first+2:2*end+2], len(c.Bytes)-start)
+	c.Offsets.AddShifted(from.Offsets[2*first+2:2*end+2], len(c.Bytes)-start)
 	c.Bytes = append(c.Bytes, from.Bytes[start:from.Offsets.At(end)]...)
 }
 
 func (c *Column) isSound() bool {
 	count := c.Offsets.Len()
-	return count > 0 && c.Offsets.At(0) == 0 && c.Offsets.At(count-1) == len(c.Bytes) && c.Offsets.rise()
+	return count > 0 && c.Offsets.At(0) == 0 && c.Offsets.At(count-1) == len(c.Bytes) && c.Offsets.Rise()
 }
 
 // alike counts the equal entries from i in c and from j in other, up to most.
@@ -107,7 +69,7 @@ func (n *Node) IsSound() bool {
 	if n.Level > 0 {
 		return len(n.Weights) == n.Len() && len(n.Addrs) == 0
 	}
-	return n.Addrs.rise()
+	return n.Addrs.Rise()
 }
 
 // IsOverfull reports whether a node has outgrown its offsets.
@@ -128,7 +90,7 @@ func (n *Node) AddRun(from *Node, first, end int) {
 		n.Weights = append(n.Weights, from.Weights[first:end]...)
 	}
 	start := from.Values.Offsets.At(first)
-	n.Addrs.addShifted(from.Addrs.Between(start, from.Values.Offsets.At(end)), len(n.Values.Bytes)-start)
+	n.Addrs.AddShifted(from.Addrs.Between(start, from.Values.Offsets.At(end)), len(n.Values.Bytes)-start)
 	n.Keys.addRun(&from.Keys, first, end)
 	n.Values.addRun(&from.Values, first, end)
 }

@@ -3,6 +3,7 @@ package patch
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -14,30 +15,29 @@ import (
 type Result struct {
 	Chunks []chunk.Chunk
 	Edits  []chunk.Edit
+	// Signposts are for Open. Only MakeAndCheck sets them.
+	Signposts []byte
 }
 
 // Apply makes and hashes the chunks of a patch, which may be any bytes. It leaves out those that need a source that old
 // lacks, and those above them, and then returns the rest together with a *chunk.MissingError. If the chunks are many it
 // uses idle cores, so old must be safe for concurrent use.
 func Apply(ctx context.Context, format chunk.Format, old chunk.Getter, patch []byte, budget *Budget) (Result, error) {
-	a := &applier{format: format, old: old, budget: budget}
-	if err := a.parse(patch); err != nil {
+	a, err := newApplier(format, old, patch, budget)
+	if err != nil {
 		return Result{}, err
 	}
-	a.Chunks, a.Edits = make([]chunk.Chunk, len(a.items)), make([]chunk.Edit, len(a.items))
-	// Old chunks are found from the top down, and new ones made from the bottom up.
-	if err := a.inRounds(ctx, a.parentsByDepth(), a.openParents); err != nil {
+	all := make([]int32, len(a.items))
+	for i := range all {
+		all[i] = int32(i)
+	}
+	if err := a.makeItems(ctx, all, together); err != nil {
 		return Result{}, err
 	}
-	if err := a.inRounds(ctx, a.itemsByHeight(), a.makeChunks); err != nil {
-		return Result{}, err
-	}
-	if missing := a.missing.Load(); missing != nil {
-		return a.made(), *missing
-	}
-	return a.Result, nil
+	return a.result()
 }
 
+// applier has a Result that grows. A chunk has its Addr once the items that link to it can be made.
 type applier struct {
 	plan
 	Result
@@ -47,42 +47,63 @@ type applier struct {
 	missing atomic.Pointer[error]
 }
 
-func (a *applier) inRounds(
-	ctx context.Context, rounds [][]int32, do func(context.Context, *workshop, []int32) error,
-) (err error) {
-	for i := 0; i < len(rounds) && err == nil; i++ {
-		err = inGroups(a.format, len(rounds[i]), func(w *workshop, first, end int) error {
-			return do(ctx, w, rounds[i][first:end])
-		})
-	}
-	return err
-}
-
-// load finds the address of a source, and reads it. It returns nil if that or a chunk on the way to it is missing.
-func (a *applier) load(s *source, read func(chunk.Addr) ([]byte, error)) ([]byte, error) {
-	if found, err := a.find(s); !found {
+func newApplier(format chunk.Format, old chunk.Getter, patch []byte, budget *Budget) (*applier, error) {
+	a := &applier{format: format, old: old, budget: budget}
+	if err := a.parse(patch); err != nil {
 		return nil, err
 	}
-	data, err := read(s.addr)
-	if chunk.IsMissing(err) {
-		a.missing.Store(new(err))
-		return nil, nil
-	}
-	return data, cmp.Or(err, a.budget.Read(len(data)))
+	a.measureHeights()
+	a.Chunks, a.Edits = make([]chunk.Chunk, len(a.items)), make([]chunk.Edit, len(a.items))
+	return a, nil
 }
 
-func (a *applier) openParents(ctx context.Context, _ *workshop, parents []int32) error {
-	for _, number := range parents {
-		s := &a.sources[number]
-		data, err := a.load(s, func(addr chunk.Addr) ([]byte, error) { return a.old.Get(ctx, addr) })
-		if err == nil && data != nil {
-			err = s.open(a.format, data)
-		}
+// makeItems makes some items from the bottom up. They link only to each other, and to items whose addresses are known.
+// Idle cores share them, in groups of a size.
+func (a *applier) makeItems(ctx context.Context, items []int32, size int) error {
+	for _, round := range a.byHeight(items) {
+		err := inGroupsOf(size, a.format, len(round), func(w *workshop, first, end int) error {
+			return a.makeChunks(ctx, w, round[first:end])
+		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// load returns a source, in the workshop's memory unless it is a parent. It returns nil if that or a chunk on the way
+// to it is missing.
+func (a *applier) load(ctx context.Context, w *workshop, s *source) ([]byte, error) {
+	p := s.asParent
+	if p == nil {
+		return a.read(ctx, w, s)
+	}
+	p.once.Do(func() {
+		var data []byte
+		if data, p.err = a.read(ctx, w, s); data != nil && p.err == nil {
+			p.err = s.open(a.format, data)
+		}
+	})
+	return p.data, p.err
+}
+
+func (a *applier) read(ctx context.Context, w *workshop, s *source) (data []byte, err error) {
+	if s.depth > 0 {
+		_, err = a.load(ctx, w, &a.sources[s.parent])
+	}
+	if found, notFound := a.find(s); !found || err != nil {
+		return nil, cmp.Or(err, notFound)
+	}
+	if s.asParent != nil {
+		data, err = chunk.GetInto(ctx, a.old, s.addr, nil)
+	} else {
+		data, err = w.read(ctx, a.old, s.addr)
+	}
+	if chunk.IsMissing(err) {
+		a.missing.Store(new(err))
+		return nil, nil
+	}
+	return data, cmp.Or(err, a.budget.Read(len(data)))
 }
 
 func (a *applier) makeChunks(ctx context.Context, w *workshop, items []int32) error {
@@ -97,7 +118,13 @@ func (a *applier) makeChunks(ctx context.Context, w *workshop, items []int32) er
 	}
 	a.format.HashAll(made)
 	for n, i := range places {
-		a.Chunks[i] = made[n]
+		c := &a.Chunks[i]
+		if c.Addr.IsZero() {
+			c.Addr = made[n].Addr
+		} else if c.Addr != made[n].Addr {
+			return fmt.Errorf("the chunk that it calls %s hashes to %s", c.Addr, made[n].Addr)
+		}
+		c.Data = made[n].Data
 	}
 	return nil
 }
@@ -105,18 +132,13 @@ func (a *applier) makeChunks(ctx context.Context, w *workshop, items []int32) er
 // makeChunk also sets the item's edit. It returns nil if something that the item needs is missing.
 func (a *applier) makeChunk(ctx context.Context, w *workshop, i int32) (_ []byte, err error) {
 	it := &a.items[i]
-	if slices.ContainsFunc(it.links, func(link int32) bool { return a.Chunks[link].Data == nil }) {
+	if slices.ContainsFunc(it.links, func(link int32) bool { return a.Chunks[link].Addr.IsZero() }) {
 		return nil, nil
 	}
 	sources := a.sources[it.firstSource:it.endSource]
 	w.sources = w.sources[:0]
 	for n := range sources {
-		var data []byte
-		if s := &sources[n]; s.opened != nil {
-			data = s.opened.data
-		} else if !s.isParent {
-			data, err = a.load(s, func(addr chunk.Addr) ([]byte, error) { return w.read(ctx, a.old, addr) })
-		}
+		data, err := a.load(ctx, w, &sources[n])
 		if data == nil || err != nil {
 			return nil, err
 		}
@@ -133,22 +155,16 @@ func (a *applier) makeChunk(ctx context.Context, w *workshop, i int32) (_ []byte
 	return data, err
 }
 
-// edit describes the chunk that a script has just made as an edit of its chief source. It has no delta if half of the
-// chunk is new, since no store would keep that.
-func (w *workshop) edit(chief chunk.Addr, data []byte, s script) (chunk.Edit, error) {
-	base := chunk.Chunk{Addr: chief, Data: w.sources[w.chief()]}
-	var delta chunk.Delta
-	if 2*len(s.bytes) < len(data) {
-		delta = chunk.Diff(base.Data, data)
+// result is for when all items have been tried.
+func (a *applier) result() (made Result, _ error) {
+	missing := a.missing.Load()
+	if missing == nil {
+		return a.Result, nil
 	}
-	return chunk.NewEdit(w.format, base, data, delta)
-}
-
-func (a *applier) made() (made Result) {
 	for i, c := range a.Chunks {
 		if c.Data != nil {
 			made.Chunks, made.Edits = append(made.Chunks, c), append(made.Edits, a.Edits[i])
 		}
 	}
-	return made
+	return made, *missing
 }

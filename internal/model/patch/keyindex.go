@@ -6,9 +6,10 @@ import (
 	"math/bits"
 )
 
-// keyIndex finds a key in a row. Most nodes gain a key or two, so it hashes the row only after a few vain searches.
+// keyIndex finds a key in a row, before end. Most nodes gain a key or two, so it hashes the row only after a few vain searches.
 type keyIndex struct {
 	row    *row
+	end    int
 	misses int
 	// slots has 1 + the place of a key, at its hash or soon after.
 	slots []int32
@@ -18,20 +19,20 @@ const missesBeforeHashing = 4
 
 var keySeed = maphash.MakeSeed()
 
-func (k *keyIndex) reset(r *row) { k.row, k.misses, k.slots = r, 0, k.slots[:0] }
+func (k *keyIndex) reset(r *row, end int) { *k = keyIndex{row: r, end: end, slots: k.slots[:0]} }
 
 // find returns a place from cursor on.
 func (k *keyIndex) find(key []byte, cursor int) (place int, found bool) {
 	switch {
-	case cursor >= k.row.count:
+	case cursor >= k.end:
 		return 0, false
 	case bytes.Equal(k.key(cursor), key):
 		return cursor, true
 	case k.misses < missesBeforeHashing:
 		return k.scan(key, cursor)
 	case len(k.slots) == 0:
-		k.slots = append(k.slots, make([]int32, 2<<bits.Len(uint(k.row.count)))...)
-		for place := cursor; place < k.row.count; place++ {
+		k.slots = append(k.slots, make([]int32, 2<<bits.Len(uint(k.end)))...)
+		for place := cursor; place < k.end; place++ {
 			*k.slot(k.key(place)) = int32(place + 1)
 		}
 	}
@@ -40,7 +41,7 @@ func (k *keyIndex) find(key []byte, cursor int) (place int, found bool) {
 }
 
 func (k *keyIndex) scan(key []byte, place int) (_ int, found bool) {
-	for place < k.row.count {
+	for place < k.end {
 		for n, i := k.row.at(place); i < n.Len(); i, place = i+1, place+1 {
 			if bytes.Equal(n.Keys.At(i), key) {
 				return place, true

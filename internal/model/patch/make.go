@@ -2,10 +2,13 @@ package patch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -22,6 +25,13 @@ type Source struct {
 	// Parent, unless it is zero, has the chunk at Place among its children.
 	Parent chunk.Addr
 	Place  int32
+	// IsMerged marks the sources from the second parent of a merge, which follow the others.
+	IsMerged bool
+}
+
+// FirstMerged counts the sources before those that are merged.
+func FirstMerged(sources []Source) int {
+	return sort.Search(len(sources), func(i int) bool { return sources[i].IsMerged })
 }
 
 // Make returns the patch for items, which must have their Data and fit in a Budget. It is shortest if parents come
@@ -29,40 +39,71 @@ type Source struct {
 // must be safe for concurrent use.
 func Make(ctx context.Context, format chunk.Format, old chunk.Getter, items []Item) ([]byte, error) {
 	m := maker{format: format, items: items}
-	return m.make(ctx, old)
+	plain, err := m.make(ctx, old)
+	if err != nil {
+		return nil, err
+	}
+	return seal(plain, trustFrame)
 }
 
 // MakeAndCheck is Make that also returns what Apply would give, and has made sure of that. It costs far less than Apply,
 // since it neither reads the sources again nor hashes.
 func MakeAndCheck(ctx context.Context, format chunk.Format, old chunk.Getter, items []Item) ([]byte, Result, error) {
 	m := maker{format: format, items: items, Result: Result{Edits: make([]chunk.Edit, len(items))}}
-	patch, err := m.make(ctx, old)
-	if err == nil {
-		err = m.check(patch)
+	plain, err := m.make(ctx, old)
+	if err != nil {
+		return nil, Result{}, err
 	}
-	return patch, m.Result, err
+	var sealed []byte
+	compress := func() (err error) {
+		sealed, err = seal(plain, checkFrame)
+		return err
+	}
+	readBack := func() (err error) {
+		if err = m.check(plain); err == nil {
+			m.Signposts = m.read.signposts(m.Chunks)
+		}
+		return err
+	}
+	const worthACore = 200
+	if len(items) < worthACore {
+		err = cmp.Or(readBack(), compress())
+	} else {
+		err = parallel.All(readBack, compress)
+	}
+	return sealed, m.Result, err
 }
+
+var errMisread = errors.New("internal error: a patch does not read as it was written")
 
 type maker struct {
 	format chunk.Format
 	items  []Item
 	// Result has Edits only if they are wanted.
 	Result
+	// read is the patch as check has read it back.
+	read plan
 	// Item i is made by scripts[i] from sources[i].
 	scripts []script
 	sources [][]Source
-	places  map[chunk.Addr]int32
+	places  itemPlaces
 	budget  Budget
 }
 
+// make returns a plain patch.
 func (m *maker) make(ctx context.Context, old chunk.Getter) ([]byte, error) {
 	count := len(m.items)
-	m.Chunks, m.places = make([]chunk.Chunk, count), make(map[chunk.Addr]int32, count)
+	m.Chunks = make([]chunk.Chunk, count)
+	m.places = newItemPlaces(m.Chunks)
 	for i, it := range m.items {
-		m.Chunks[i], m.places[it.Addr] = it.Chunk, int32(i)
+		m.Chunks[i] = it.Chunk
+		m.places.add(int32(i))
 	}
 	m.scripts, m.sources = make([]script, count), make([][]Source, count)
-	err := inGroups(m.format, count, func(w *workshop, first, end int) (err error) {
+	const worthACore = 10
+	err := parallel.InShares(count, worthACore, func(first, end int) (err error) {
+		w := newWorkshop(m.format)
+		defer workshops.Put(w)
 		for i := first; i < end && err == nil; i++ {
 			err = m.makeItem(ctx, old, w, i)
 		}
@@ -71,13 +112,23 @@ func (m *maker) make(ctx context.Context, old chunk.Getter) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	const usualBytes = 24
-	all := lister{numbers: map[chunk.Addr]int{}, lastPlaces: make([]int32, 0, count)}
-	all.steps, all.bytes = make([]byte, 0, usualBytes*count), make([]byte, 0, usualBytes*count)
+	return join(m.list()), nil
+}
+
+// list joins the items to the two halves of a body.
+func (m *maker) list() (steps, bytes []byte) {
+	const usualHead = 12
+	count := len(m.scripts)
+	stepsSize, bytesSize := usualHead*count, MaxSources*chunk.AddrSize
+	for _, s := range m.scripts {
+		stepsSize, bytesSize = stepsSize+len(s.steps), bytesSize+len(s.bytes)
+	}
+	all := lister{numbers: make(map[chunk.Addr]int, count/8), lastPlaces: make([]int32, 0, 2*count)}
+	all.steps, all.bytes = make([]byte, 0, stepsSize), make([]byte, 0, bytesSize)
 	for i, s := range m.scripts {
 		all.add(int32(i), m.sources[i], s)
 	}
-	return seal(all.steps, all.bytes), nil
+	return all.steps, all.bytes
 }
 
 func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i int) (err error) {
@@ -85,14 +136,12 @@ func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i i
 	if err := m.budget.Make(len(data)); err != nil {
 		return err
 	}
+	chunk.Touch(data)
 	if m.sources[i], err = w.gather(ctx, old, m.items[i].Sources, &m.budget); err != nil {
 		return err
 	}
-	author := writer{workshop: w, chunks: m.Chunks, places: m.places, own: int32(i)}
-	if m.scripts[i], err = author.write(); err == nil && slices.Contains(w.uses[:len(w.sources)], 0) {
-		m.sources[i] = w.dropUnused(m.sources[i])
-		m.scripts[i], err = author.write()
-	}
+	author := writer{script: &w.draft, workshop: w, chunks: m.Chunks, places: &m.places, own: int32(i)}
+	m.scripts[i], m.sources[i], err = author.write(m.sources[i])
 	if err == nil && m.Edits != nil && len(m.sources[i]) > 0 {
 		m.Edits[i], err = w.edit(m.sources[i][w.chief()].Addr, data, m.scripts[i])
 	}
@@ -102,26 +151,46 @@ func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i i
 // check reads the patch back. Each script has been run already, so what is left to see is that it will be run as it was
 // written, and on the same sources.
 func (m *maker) check(patch []byte) error {
-	var read plan
+	m.read = plan{}
+	read := &m.read
 	if err := read.parse(patch); err != nil {
 		return err
 	}
-	meant := slices.Concat(m.sources...)
+	meant := make([]*Source, 0, len(read.sources))
+	for _, sources := range m.sources {
+		for i := range sources {
+			meant = append(meant, &sources[i])
+		}
+	}
 	same := len(read.items) == len(m.items) && len(read.sources) == len(meant)
 	for i := 0; same && i < len(read.items); i++ {
 		got, want := &read.items[i], &m.scripts[i]
 		same = int(got.endSource-got.firstSource) == len(m.sources[i]) && bytes.Equal(got.steps, want.steps) &&
 			bytes.Equal(got.bytes, want.bytes) && slices.Equal(got.links, want.links)
 	}
+	same = same && m.openParents(read.sources, meant) == nil
 	for i := 0; same && i < len(meant); i++ {
 		s := &read.sources[i]
 		found, _ := read.find(s)
-		same = found && s.addr == meant[i].Addr && (!s.isParent || s.open(m.format, meant[i].Data) == nil)
+		same = found && s.addr == meant[i].Addr
 	}
 	if !same {
-		return errors.New("internal error: a patch does not read as it was written")
+		return errMisread
 	}
 	return nil
+}
+
+// openParents gives each source that has others in it the bytes that are meant.
+func (m *maker) openParents(read []source, meant []*Source) error {
+	const worthACore = 200
+	return parallel.InShares(len(read), worthACore, func(first, end int) (err error) {
+		for i := first; i < end && err == nil; i++ {
+			if read[i].asParent != nil {
+				err = read[i].open(m.format, meant[i].Data)
+			}
+		}
+		return err
+	})
 }
 
 // gather reads sources into the workshop, and returns those that are there and within the budget.
@@ -144,10 +213,13 @@ func (w *workshop) gather(
 		default:
 			found = append(found, source)
 		}
+		chunk.Touch(data)
 		w.sources = append(w.sources, data)
 	}
 	return found, nil
 }
+
+func (w *workshop) hasUnused() bool { return slices.Contains(w.uses[:len(w.sources)], 0) }
 
 // dropUnused keeps the sources from which the last script took something. So a node need not read, or have, the others.
 func (w *workshop) dropUnused(sources []Source) (used []Source) {

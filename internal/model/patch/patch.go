@@ -22,6 +22,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -36,12 +37,13 @@ const (
 	// MaxSources bounds the sources of one item.
 	MaxSources = 8
 	// MaxSize bounds the chunks that are made within one Budget, and MaxRead the old ones that are read for them.
-	MaxSize = chunk.MaxSize + 4<<20
-	MaxRead = 32 << 20
+	// That has room for about 5,000 scattered rows of a big table with an index.
+	MaxSize = 49 << 20
+	MaxRead = 80 << 20
 	// LeastSize is the least that a chunk counts for, which bounds their number.
 	LeastSize = 64
-	// maxBody has room for MaxSize of new bytes, and as much again to say where they go.
-	maxBody = 2 * MaxSize
+	// maxBody has room for MaxSize of new bytes, and for the steps that say where they go.
+	maxBody = MaxSize + 20<<20
 )
 
 // Budget bounds the memory and the work that a few bytes from another node can cause.
@@ -68,6 +70,8 @@ const (
 	worthCompressing = 640
 	// Steps of worthAFrame are compressed apart from the bytes, which have other statistics.
 	worthAFrame = 256
+	// Frames are compressed side by side. One of longestFrame takes about 0.3 ms.
+	longestFrame = 48 << 10
 )
 
 // The options are constant and valid, so neither constructor fails.
@@ -80,23 +84,51 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxBody))
 )
 
-// seal makes a patch of its two halves.
-func seal(steps, bytes []byte) []byte {
-	plain := append(codec.AppendBytes(make([]byte, 1, 8+len(steps)+len(bytes)), steps), bytes...)
-	body := plain[1:]
-	if len(body) < worthCompressing {
-		return plain
-	}
-	compressed := binary.AppendUvarint(make([]byte, 0, len(body)/2), uint64(len(body)))
-	if len(steps) >= worthAFrame {
-		compressed, body = appendFrame(compressed, body[:len(body)-len(bytes)]), bytes
-	}
-	return appendFrame(compressed, body)
+// join makes a plain patch of its two halves.
+func join(steps, bytes []byte) []byte {
+	return append(codec.AppendBytes(make([]byte, 1, 8+len(steps)+len(bytes)), steps), bytes...)
 }
 
-// appendFrame does without EncodeAll, whose channel would tie a pooled encoder to one simulation.
-func appendFrame(dst, data []byte) []byte {
-	encoder, out := compressors.Get().(*zstd.Encoder), bytes.NewBuffer(dst)
+// seal compresses a plain patch, if that pays. check is given each frame with its content.
+func seal(plain []byte, check func(frame, content []byte) error) ([]byte, error) {
+	body := plain[1:]
+	if len(body) < worthCompressing {
+		return plain, nil
+	}
+	steps, bytes, err := unseal(plain)
+	if err != nil {
+		return nil, err
+	}
+	var frames [][]byte
+	if len(steps) >= worthAFrame {
+		frames, body = appendPieces(frames, body[:len(body)-len(bytes)]), bytes
+	}
+	frames = appendPieces(frames, body)
+	err = parallel.EachInBulk(len(frames), func(i int) error {
+		content := frames[i]
+		frames[i] = compress(content)
+		return check(frames[i], content)
+	})
+	return slices.Concat(slices.Insert(frames, 0, binary.AppendUvarint(nil, uint64(len(plain)-1)))...), err
+}
+
+func trustFrame(_, _ []byte) error { return nil }
+
+func checkFrame(frame, content []byte) error {
+	if read, err := decompressor.DecodeAll(frame, make([]byte, 0, len(content))); err != nil || !bytes.Equal(read, content) {
+		return errMisread
+	}
+	return nil
+}
+
+// appendPieces cuts data evenly into frames.
+func appendPieces(frames [][]byte, data []byte) [][]byte {
+	return slices.AppendSeq(frames, slices.Chunk(data, len(data)/(len(data)/longestFrame+1)+1))
+}
+
+// compress does without EncodeAll, whose channel would tie a pooled encoder to one simulation.
+func compress(data []byte) []byte {
+	encoder, out := compressors.Get().(*zstd.Encoder), bytes.NewBuffer(make([]byte, 0, len(data)/2))
 	defer compressors.Put(encoder)
 	encoder.ResetContentSize(out, int64(len(data)))
 	_, _ = encoder.Write(data) // a buffer never fails
@@ -121,13 +153,12 @@ func unseal(patch []byte) (steps, bytes []byte, err error) {
 // together is how many chunks a core takes at a time. It hashes them while they are in its cache.
 const together = 48
 
-// inGroups shares the numbers below count among idle cores, each of which has a workshop.
-func inGroups(format chunk.Format, count int, do func(w *workshop, first, end int) error) error {
-	return parallel.EachInBulk((count+together-1)/together, func(group int) error {
-		w := workshops.Get().(*workshop)
+// inGroupsOf shares the numbers below count among idle cores, each of which has a workshop.
+func inGroupsOf(size int, format chunk.Format, count int, do func(w *workshop, first, end int) error) error {
+	return parallel.EachInBulk((count+size-1)/size, func(group int) error {
+		w := newWorkshop(format)
 		defer workshops.Put(w)
-		w.format = format
-		return do(w, group*together, min((group+1)*together, count))
+		return do(w, group*size, min((group+1)*size, count))
 	})
 }
 

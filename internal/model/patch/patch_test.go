@@ -97,6 +97,25 @@ func TestAPatchIsLittleMoreThanWhatChanged(t *testing.T) {
 	}
 }
 
+func deltaBytes(contents bundle.Contents) (size int) {
+	for _, edit := range contents.Edits {
+		size += len(edit.Delta)
+	}
+	return size
+}
+
+func TestTheDeltasOfScriptsAreAsShortAsThoseOfASearch(t *testing.T) {
+	c, searched := scatter(t, 50_000, 500), 0
+	contents, err := bundle.Unpack(t.Context(), format, c.all, c.pack(t))
+	require.NoError(t, err)
+	for i, edit := range contents.Edits {
+		if edit.Delta != nil {
+			searched += len(chunk.Diff(c.all[edit.Base], contents.Chunks[i].Data))
+		}
+	}
+	require.Less(t, deltaBytes(contents), searched*11/10)
+}
+
 func TestANodeInAnotherLayoutArrivesAsItIs(t *testing.T) {
 	o := newOrigin(t, rows(10))
 	c := o.edit(t, map[string]string{key(3): "new"})
@@ -189,8 +208,8 @@ func TestAPatchCannotSwellPastItsBudget(t *testing.T) {
 		return err
 	}
 	require.NoError(t, apply(repeating(3, 1)))
-	require.ErrorContains(t, apply(repeating(21, 1)), "chunks are over the limit")
-	require.ErrorContains(t, apply(repeating(33, 0)), "bases are over the limit")
+	require.ErrorContains(t, apply(repeating(patch.MaxSize>>20+1, 1)), "chunks are over the limit")
+	require.ErrorContains(t, apply(repeating(patch.MaxRead>>20+1, 0)), "bases are over the limit")
 	require.ErrorIs(t, apply(repeating(1, 100_000)), codec.ErrMalformed)
 	require.ErrorContains(t, apply(binary.AppendUvarint(nil, 1<<40)), "body is over the limit")
 }
@@ -224,10 +243,13 @@ func BenchmarkScatteredRows(b *testing.B) {
 			b.ReportMetric(float64(len(c.made)), "chunks")
 		})
 		b.Run(fmt.Sprint("unpack/", size), func(b *testing.B) {
+			var contents bundle.Contents
+			var err error
 			for b.Loop() {
-				_, err := bundle.Unpack(b.Context(), format, c.all, packed)
+				contents, err = bundle.Unpack(b.Context(), format, c.all, packed)
 				require.NoError(b, err)
 			}
+			b.ReportMetric(float64(deltaBytes(contents)), "delta-bytes")
 		})
 	}
 }

@@ -2,6 +2,9 @@ package patch
 
 import (
 	"cmp"
+	"math"
+	"slices"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
@@ -19,28 +22,45 @@ type plan struct {
 type plannedItem struct {
 	script
 	firstSource, endSource int32
+	// height is above that of each item to which this one links.
+	height int32
 }
 
 type source struct {
 	// addr is known from the start at depth 0. Any other source is the child at place of the source numbered parent.
 	addr                 chunk.Addr
 	depth, parent, place int32
-	// lastPlace is the last place that was named in this source, if it isParent.
-	lastPlace int32
-	isParent  bool
-	// opened is set once a parent has been read.
-	opened *parent
+	// asParent is nil unless other sources are found in this one.
+	asParent *parent
 }
 
 type parent struct {
+	// lastPlace is the last place that was named in it. All lie from lowest to highest.
+	lastPlace, lowest, highest int32
+	// data and children are set once it has been read. children has those in that range.
+	once     sync.Once
 	data     []byte
 	children []chunk.Addr
+	err      error
 }
 
+func (p *parent) name(place int32) {
+	p.lastPlace, p.lowest, p.highest = place, min(p.lowest, place), max(p.highest, place)
+}
+
+var childLists = sync.Pool{New: func() any { return new([]chunk.Addr) }}
+
 func (s *source) open(format chunk.Format, data []byte) (err error) {
-	s.opened = &parent{data: data}
-	s.opened.children, err = format.Children(nil, data)
-	return err
+	p, all := s.asParent, childLists.Get().(*[]chunk.Addr)
+	defer childLists.Put(all)
+	p.data = data
+	if *all, err = format.Children((*all)[:0], data); err != nil {
+		return err
+	} else if p.lowest < 0 || int(p.highest) >= len(*all) {
+		return codec.ErrMalformed
+	}
+	p.children = slices.Clone((*all)[p.lowest : p.highest+1])
+	return nil
 }
 
 // find sets the address of a source, unless its parent has not been opened.
@@ -48,13 +68,13 @@ func (p *plan) find(s *source) (found bool, _ error) {
 	if s.depth == 0 {
 		return true, nil
 	}
-	above := p.sources[s.parent].opened
-	if above == nil {
+	above := p.sources[s.parent].asParent
+	if above.data == nil {
 		return false, nil
-	} else if s.place < 0 || int(s.place) >= len(above.children) {
+	} else if above.children == nil {
 		return false, codec.ErrMalformed
 	}
-	s.addr = above.children[s.place]
+	s.addr = above.children[s.place-above.lowest]
 	return true, nil
 }
 
@@ -105,40 +125,33 @@ func (p *plan) parseSources(steps, bytes *codec.Reader) bool {
 				return false
 			}
 			above := &p.sources[p.lastParent]
-			above.isParent, above.lastPlace = true, above.lastPlace+int32(unzigzag(steps.Uvarint()))
-			s = source{depth: above.depth + 1, parent: int32(p.lastParent), place: above.lastPlace}
+			if above.asParent == nil {
+				above.asParent = &parent{lowest: math.MaxInt32}
+			}
+			above.asParent.name(above.asParent.lastPlace + int32(unzigzag(steps.Uvarint())))
+			s = source{depth: above.depth + 1, parent: int32(p.lastParent), place: above.asParent.lastPlace}
 		}
 		p.sources = append(p.sources, s)
 	}
 	return true
 }
 
-// parentsByDepth lists the sources that others are found in. Those of one round need only those of earlier rounds.
-func (p *plan) parentsByDepth() (rounds [][]int32) {
-	for i := range p.sources {
-		if p.sources[i].isParent {
-			rounds = addToRound(rounds, p.sources[i].depth, i)
-		}
-	}
-	return rounds
-}
-
-// itemsByHeight lists the items. Those of one round link only to those of earlier rounds.
-func (p *plan) itemsByHeight() (rounds [][]int32) {
-	heights := make([]int32, len(p.items))
+func (p *plan) measureHeights() {
 	for i := len(p.items) - 1; i >= 0; i-- {
-		for _, link := range p.items[i].links {
-			heights[i] = max(heights[i], heights[link]+1)
+		it := &p.items[i]
+		for _, link := range it.links {
+			it.height = max(it.height, p.items[link].height+1)
 		}
-		rounds = addToRound(rounds, heights[i], i)
 	}
-	return rounds
 }
 
-func addToRound(rounds [][]int32, round int32, member int) [][]int32 {
-	if int(round) == len(rounds) {
-		rounds = append(rounds, nil)
+// byHeight sorts items, and cuts them into rounds. Those of one round link only to those of earlier rounds.
+func (p *plan) byHeight(items []int32) (rounds [][]int32) {
+	slices.SortFunc(items, func(a, b int32) int { return int(cmp.Or(p.items[a].height-p.items[b].height, a-b)) })
+	for first, end := 0, 1; first < len(items); end++ {
+		if end == len(items) || p.items[items[end]].height != p.items[items[first]].height {
+			rounds, first = append(rounds, items[first:end]), end
+		}
 	}
-	rounds[round] = append(rounds[round], int32(member))
 	return rounds
 }

@@ -18,8 +18,14 @@ type runner struct {
 
 // run makes a chunk from the workshop's sources, in buf if it fits there. The links must be places in chunks.
 func (w *workshop) run(buf []byte, s script, chunks []chunk.Chunk) (data []byte, ok bool) {
+	return w.runOn(nil, buf, s, chunks)
+}
+
+// runOn is run for a caller that may have lined up the sources already, for a node's level.
+func (w *workshop) runOn(old *row, buf []byte, s script, chunks []chunk.Chunk) (data []byte, ok bool) {
 	r := runner{*codec.NewReader(s.steps), *codec.NewReader(s.bytes), s.links, chunks}
 	clear(w.uses[:])
+	w.taken = w.taken[:0]
 	switch kind, n := r.step(); {
 	case kind == asBytes && n >= len(w.sources):
 		data, ok = r.chunk(buf, w.spare, nil)
@@ -27,7 +33,10 @@ func (w *workshop) run(buf []byte, s script, chunks []chunk.Chunk) (data []byte,
 		data, ok = r.chunk(buf, w.spare, w.sources[n])
 		w.uses[n] = (len(data) - len(s.bytes) - len(s.links)*chunk.AddrSize) / 8
 	case kind == asNode && n <= math.MaxUint8:
-		if ok = r.node(w, uint8(n)); ok {
+		if old == nil || old.level != uint8(n) {
+			old = w.lineUp(uint8(n))
+		}
+		if ok = r.node(w, old); ok {
 			data = w.format.EncodeNode(buf, &w.built)
 		}
 	}
@@ -45,14 +54,16 @@ func (r *runner) chunk(buf, spare, model []byte) ([]byte, bool) {
 	return append(slices.Grow(buf[:0], max(len(text), 1)), text...), ok
 }
 
-func (r *runner) node(w *workshop, level uint8) bool {
-	built, old := &w.built, w.lineUp(level)
-	built.Reset(level)
-	for cursor := 0; r.steps.More(); {
+func (r *runner) node(w *workshop, old *row) bool {
+	built := &w.built
+	built.Reset(old.level)
+	for cursor, other := 0, 0; r.steps.More(); {
 		kind, n := r.step()
 		from, place := old.at(cursor)
 		ok := true
 		switch {
+		case kind == skip && n == 0:
+			cursor, other = other, cursor
 		case kind == skip:
 			cursor += n
 		case kind == insert:
@@ -65,10 +76,12 @@ func (r *runner) node(w *workshop, level uint8) bool {
 			if n == 0 {
 				n = from.Len() - place
 			}
+			w.taken = append(w.taken, taking{from, place, built.Len()})
 			built.AddRun(from, place, place+n)
 			w.use(from, n)
 			cursor += n
 		default:
+			w.taken = append(w.taken, taking{from, place, built.Len()})
 			model := entryAt(from, place)
 			built.Keys.Bytes = append(built.Keys.Bytes, model.key...)
 			ok = r.value(built, model, n)

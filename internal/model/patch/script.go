@@ -19,7 +19,7 @@ const (
 // The entries of those sources that are nodes of that level form one row, with a cursor at its start.
 const (
 	keep    = iota // n entries, or with 0 the rest of their node
-	skip           // n entries
+	skip           // n entries, or with 0 the cursor changes places with a second one, which also began at the start
 	replace        // the entry keeps its key; a value follows, whose model is the old one
 	insert         // a key and a value follow, whose models are those of the entry made last
 )
@@ -42,6 +42,13 @@ type script struct {
 func (s *script) step(kind, n int) { s.number(uint64(n<<2 | kind)) }
 func (s *script) number(n uint64)  { s.steps = binary.AppendUvarint(s.steps, n) }
 
+func (s *script) reset() { s.steps, s.bytes, s.links = s.steps[:0], s.bytes[:0], s.links[:0] }
+
+func (s *script) clone() script {
+	both := slices.Concat(s.steps, s.bytes)
+	return script{both[:len(s.steps):len(s.steps)], both[len(s.steps):], slices.Concat(s.links)}
+}
+
 // workshop is the memory in which one core writes or runs scripts, one at a time.
 type workshop struct {
 	format chunk.Format
@@ -49,12 +56,18 @@ type workshop struct {
 	sources [][]byte
 	buffers [MaxSources][]byte
 	row     row
-	// uses[i] counts the entries that the last script to be run took from sources[i], or else the words.
+	// draft is the script that is being written.
+	draft script
+	// uses[i] counts the entries that the last script took from sources[i], or else the words.
 	uses [MaxSources]int
 	// built is the node that a script makes, and wanted the one for which a script is written.
 	built, wanted chunk.Node
-	keys          keyIndex
+	strands       [2]strand
 	children      []chunk.Addr
+	// taken has the runs of entries that the last script took, and made is the node that came of them, once encoded.
+	taken   []taking
+	made    chunk.Node
+	anchors []chunk.Anchor
 	// spare takes a chunk that is made only to be compared.
 	spare []byte
 }
@@ -62,6 +75,13 @@ type workshop struct {
 const ordinarySize = 24 << 10
 
 var workshops = sync.Pool{New: func() any { return &workshop{spare: make([]byte, 0, ordinarySize)} }}
+
+// newWorkshop returns one that should go back to workshops.
+func newWorkshop(format chunk.Format) *workshop {
+	w := workshops.Get().(*workshop)
+	w.format = format
+	return w
+}
 
 // read returns a chunk that is valid until the next call, or if it is then added to sources, for as long as they are.
 func (w *workshop) read(ctx context.Context, old chunk.Getter, addr chunk.Addr) ([]byte, error) {
@@ -74,6 +94,7 @@ func (w *workshop) read(ctx context.Context, old chunk.Getter, addr chunk.Addr) 
 
 // row is the entries of some nodes, numbered through.
 type row struct {
+	level uint8
 	nodes []chunk.Node
 	count int
 	room  [MaxSources]chunk.Node
@@ -84,7 +105,7 @@ type row struct {
 // lineUp makes the row of the sources that are nodes of a level.
 func (w *workshop) lineUp(level uint8) *row {
 	r := &w.row
-	r.nodes, r.count = r.room[:0], 0
+	r.level, r.nodes, r.count = level, r.room[:0], 0
 	for i, source := range w.sources {
 		if n := &r.room[len(r.nodes)]; w.format.OpenNode(n, source) && n.Level == level {
 			r.sourceOf[len(r.nodes)] = i

@@ -10,31 +10,49 @@ import (
 
 // writer writes the script of one item, whose sources the workshop has.
 type writer struct {
-	script
+	*script
 	*workshop
 	// chunks are those of all items, and places finds them. This item's is chunks[own].
 	chunks []chunk.Chunk
-	places map[chunk.Addr]int32
+	places *itemPlaces
 	own    int32
 }
 
 // write runs each script that it writes, and returns only one that gives the chunk's very bytes. So a node that another
-// program has laid out in its own way travels as bytes.
-func (w *writer) write() (script, error) {
-	const usualSteps, usualBytes = 32, 32
+// program has laid out in its own way travels as bytes. It also returns the sources that the script needs.
+func (w *writer) write(sources []Source) (_ script, used []Source, err error) {
 	data := w.chunks[w.own].Data
-	room := make([]byte, usualSteps+usualBytes)
-	empty := script{steps: room[:0:usualSteps], bytes: room[usualSteps:usualSteps]}
 	if w.format.OpenNode(&w.wanted, data) {
-		w.script = empty
-		if w.node(); len(w.steps)+len(w.bytes) <= len(data) && w.gives(data) {
-			return w.script, nil
+		all := append(make([][]byte, 0, MaxSources), w.sources...)
+		if used = w.asNode(sources); len(w.steps)+len(w.bytes) <= len(data) && w.gives(data, &w.row) {
+			return w.clone(), used, nil
 		}
+		w.sources = append(w.sources[:0], all...)
 	}
-	w.script = empty
+	if err = w.asBytes(data); err == nil && w.hasUnused() {
+		sources = w.dropUnused(sources)
+		err = w.asBytes(data)
+	}
+	return w.clone(), sources, err
+}
+
+// asNode returns the sources that are left. A script that uses none is the same without them.
+func (w *writer) asNode(sources []Source) []Source {
+	if w.node(w.lineUp(w.wanted.Level), FirstMerged(sources)); !w.hasUnused() {
+		return sources
+	}
+	sources = w.dropUnused(sources)
+	if old := w.lineUp(w.wanted.Level); len(sources) > 0 {
+		w.node(old, FirstMerged(sources))
+	}
+	return sources
+}
+
+func (w *writer) asBytes(data []byte) error {
+	w.reset()
 	links, err := w.linksIn(data)
 	if err != nil {
-		return script{}, err
+		return err
 	}
 	var model []byte
 	best := mostLike(data, w.sources)
@@ -42,14 +60,14 @@ func (w *writer) write() (script, error) {
 		model = w.sources[best]
 	}
 	w.step(asBytes, best)
-	if w.text(model, data, links); !w.gives(data) {
-		return script{}, fmt.Errorf("internal error: the script of chunk %s gives other bytes", w.chunks[w.own].Addr)
+	if w.text(model, data, links); !w.gives(data, nil) {
+		return fmt.Errorf("internal error: the script of chunk %s gives other bytes", w.chunks[w.own].Addr)
 	}
-	return w.script, nil
+	return nil
 }
 
-func (w *writer) gives(data []byte) bool {
-	made, ok := w.run(w.spare, w.script, w.chunks)
+func (w *writer) gives(data []byte, old *row) bool {
+	made, ok := w.runOn(old, w.spare, *w.script, w.chunks)
 	return ok && bytes.Equal(made, data)
 }
 
@@ -64,35 +82,49 @@ func mostLike(data []byte, candidates [][]byte) (best int) {
 }
 
 // node compares keys only for equality, so it needs to know nothing of their order.
-func (w *writer) node() {
+func (w *writer) node(old *row, firstMerged int) {
 	wanted := &w.wanted
+	w.reset()
+	clear(w.uses[:])
 	w.step(asNode, int(wanted.Level))
-	old := w.lineUp(wanted.Level)
-	w.keys.reset(old)
+	sides := w.divide(old, firstMerged)
 	followsOld := false
-	for i, cursor := 0, 0; i < wanted.Len(); {
-		at, found := w.keys.find(wanted.Keys.At(i), cursor)
-		if !found {
+	for i := 0; i < wanted.Len(); {
+		m := w.seek(&sides, i)
+		if !m.found {
 			w.entry(insert, i, entryAt(wanted, i-1), followsOld)
 			i, followsOld = i+1, false
 			continue
 		}
-		if at != cursor {
-			w.step(skip, at-cursor)
-		}
-		from, place := old.at(at)
-		count := wanted.Alike(i, from, place)
-		switch count {
+		from, place := old.at(m.at)
+		switch m.alike {
 		case 0:
-			count = 1
 			w.entry(replace, i, entryAt(from, place), true)
 		case from.Len() - place:
 			w.step(keep, 0)
 		default:
-			w.step(keep, count)
+			w.step(keep, m.alike)
 		}
-		i, cursor, followsOld = i+count, at+count, true
+		count := max(m.alike, 1)
+		w.use(from, count)
+		i, sides[0].cursor, followsOld = i+count, m.at+count, true
 	}
+}
+
+// seek moves the cursor to the old entry with the key of a wanted one, if there is any. It changes sides only if the
+// other has more to give.
+func (w *writer) seek(sides *strands, i int) match {
+	m := sides[0].match(&w.wanted, i)
+	if m.alike == 0 {
+		if other := sides[1].match(&w.wanted, i); other.alike > 0 || other.found && !m.found {
+			m, sides[0], sides[1] = other, sides[1], sides[0]
+			w.step(skip, 0)
+		}
+	}
+	if m.found && m.at != sides[0].cursor {
+		w.step(skip, m.at-sides[0].cursor)
+	}
+	return m
 }
 
 // entry writes a new or changed one. A value is searched for in its model only if that is old: what new values have in
@@ -133,7 +165,7 @@ type linkAt struct {
 
 func (w *writer) appendLink(links []linkAt, text []byte, at int) []linkAt {
 	if at >= 0 && at+chunk.AddrSize <= len(text) {
-		if item := w.places[chunk.Addr(text[at:])]; item > w.own {
+		if item := w.places.of((*chunk.Addr)(text[at:])); item > w.own {
 			return append(links, linkAt{at, item})
 		}
 	}
@@ -145,8 +177,8 @@ func (w *writer) linksIn(data []byte) (links []linkAt, err error) {
 	if w.children, err = w.format.Children(w.children[:0], data); err != nil {
 		return nil, err
 	}
-	for i, child := range w.children {
-		if w.places[child] > w.own {
+	for i := range w.children {
+		if w.places.of(&w.children[i]) > w.own {
 			links = w.appendLink(links, data, bytes.Index(data, w.children[i][:]))
 		}
 	}

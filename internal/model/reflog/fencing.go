@@ -13,7 +13,11 @@ type Fencing struct {
 }
 
 // Premise is a condition, known only to the voters, under which a write's landing shows that what it read was current.
-type Premise struct{ Term, After uint64 }
+type Premise struct {
+	Term, After uint64
+	// Round, unless it is zero, is a check of the writer's own voter that should pass before the write is proposed.
+	Round uint64 `cbor:"-"`
+}
 
 // NeedsQuiet reports whether any other write that comes first makes the premise false.
 func (p Premise) NeedsQuiet() bool { return p.After != 0 }

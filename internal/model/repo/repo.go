@@ -127,6 +127,12 @@ type Stage interface {
 	Close()
 }
 
+// Consulting is a Stage that reads old chunks again, to send the new ones as edits of them.
+type Consulting interface {
+	// Consult names a cache that is likely to have those. It must be called before the stage is used.
+	Consult(cache chunk.Getter)
+}
+
 // MaxSpread bounds one call of Stage.Spread.
 const MaxSpread = 1 << 16
 

@@ -9,6 +9,7 @@ import (
 const (
 	maxDefaultMemory = 8 << 30
 	leastCacheBytes  = 1 << 20
+	maxRecentBytes   = 48 << 20
 )
 
 // MemoryBytes is the limit on the heap. By default that is half of the container's or the machine's memory, since the
@@ -31,4 +32,13 @@ func (s Settings) CacheBytes() int64 {
 		return s.CacheSize.Bytes
 	}
 	return max(s.MemoryBytes()/8, leastCacheBytes)
+}
+
+// RecentBytes is the room for chunks that have just been edited. At most it takes a few commits of a thousand rows.
+// A small cache could not hold even one, so it keeps only the paths of small commits.
+func (s Settings) RecentBytes() int64 {
+	if s.CacheBytes() <= maxRecentBytes {
+		return s.CacheBytes() / 32
+	}
+	return min(s.CacheBytes()/4, maxRecentBytes)
 }

@@ -115,7 +115,8 @@ type step struct {
 	groupChanged, countersChanged bool
 }
 
-// Prepared is what the caller has already made of a write's bytes. Either field may be nil.
+// Prepared is what the caller has already made of a write's bytes. Either field may be nil. With a Write, the
+// caller has leased all that it takes from beyond its old targets.
 type Prepared struct {
 	*command.Write
 	Contents *bundle.Contents
@@ -186,7 +187,7 @@ func (m *Machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 }
 
 func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepared) (err error) {
-	contents := p.Contents
+	contents, isSecured := p.Contents, p.Write != nil
 	if p.Write == nil {
 		if p.Write, err = command.DecodeWrite(data); err != nil {
 			return err
@@ -210,19 +211,18 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	} else if err != nil {
 		return err
 	}
-	if contents == nil {
+	record := store.Record{Entry: entry, Bundle: p.Bundle}
+	showFirst := isSecured && bundle.IsWorthOpening(p.Bundle) && m.store.CanShowFirst()
+	if contents == nil && showFirst {
+		contents = new(bundle.Contents)
+	} else if contents == nil {
 		contents = new(bundle.Contents)
 		if *contents, err = bundle.Unpack(ctx, m.format, view, p.Bundle); m.mayLack && m.isLost(err) {
 			*contents, err = bundle.Contents{}, nil
 		}
 	}
-	s.batch = store.Batch{
-		Record: store.Record{Entry: entry, Bundle: p.Bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
-	}
-	s.outcome.Position, s.dating = entry.Position, dated
-	for _, c := range contents.Chunks {
-		s.outcome.ChunkBytes += int64(len(c.Data))
-	}
+	s.batch = store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits, ShowFirst: showFirst}
+	s.outcome.Position, s.outcome.ChunkBytes, s.dating = entry.Position, int64(s.batch.Size()), dated
 	s.logBytes += int64(len(entry.Bytes())+len(p.Bundle)) + p.ShippedBytes
 	return err
 }

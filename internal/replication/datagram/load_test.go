@@ -77,7 +77,7 @@ func TestOutagesDoNotSlowALongTransfer(t *testing.T) {
 
 func TestATCPFlowKeepsItsShareBehindAShortQueue(t *testing.T) {
 	c := wide.with(func(c *conditions) { c.rate, c.queue = 20*megabit, 10*ms })
-	for _, size := range []int{200e3, 30e6} {
+	for _, size := range []int{179e3, 200e3, 30e6} {
 		t.Run(fmt.Sprint(size, " bytes at a time"), func(t *testing.T) {
 			simulate(t, c, func(t *testing.T, p *pair) {
 				s := p.open(wideWindow)
@@ -91,6 +91,26 @@ func TestATCPFlowKeepsItsShareBehindAShortQueue(t *testing.T) {
 				}
 				require.Greater(t, float64(rival.bytes()-before)/time.Since(began).Seconds(), 0.5*float64(before)/alone.Seconds())
 				require.Greater(t, float64(sent)/sending.Seconds(), 0.3*c.rate)
+			})
+		})
+	}
+}
+
+func TestShortStallsDoNotMakeALinkLookQuick(t *testing.T) {
+	for _, stall := range []stalls{{6 * ms, 13 * ms}, {15 * ms, 37 * ms}} {
+		t.Run(stall.length.String(), func(t *testing.T) {
+			simulate(t, lossy, func(t *testing.T, p *pair) {
+				s := p.open(wideWindow)
+				s.send(1e6)
+				p.down.set(func(c *conditions) { c.stalls = stall })
+				for i := range 200 {
+					s.send(i % 10 * 10e3)
+					time.Sleep(time.Duration(100+i%17) * ms)
+				}
+				require.Less(t, s.send(4e6), lossy.limit(4e6*1.2)+stall.length)
+				p.down.mu.Lock()
+				defer p.down.mu.Unlock()
+				require.Zero(t, p.down.overflowed)
 			})
 		})
 	}

@@ -45,3 +45,5 @@ func CarryOnly(server *peer.Server, secret ed25519.PrivateKey, record, signedFor
 }
 
 func (f *Follower) MakeRoom(ctx context.Context) { f.makeRoom(ctx, syscall.ENOSPC) }
+
+func (f *Follower) ShowsFirst(record store.Record) bool { return f.showsFirst(record) }

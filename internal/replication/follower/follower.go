@@ -82,8 +82,9 @@ type Follower struct {
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which the latest proof satisfies max_staleness, so that reads need no lock.
 	currentUntil atomic.Int64
-	// turn is held by the link that applies an entry.
-	turn chan struct{}
+	// turn is held by the link that applies an entry, and guards appliedAt, the time of the last.
+	turn      chan struct{}
+	appliedAt time.Duration
 	// held is the record that waits for its shipments, or nil. The turn guards it.
 	held *heldRecord
 	// callOffs end the latest job of each kind. The lock guards them.

@@ -100,9 +100,7 @@ func (f *Follower) expectEarly(ctx context.Context, record store.Record) {
 	if bundle.IsInline(record.Bundle) || record.Entry.Position <= f.held.Entry.Position {
 		return
 	}
-	bases := f.store.NewScratchReader()
-	defer bases.Release()
-	contents, _ := f.transfer.Unpack(ctx, bases, record.Bundle) // apply meets the same failure
+	contents, _ := f.transfer.Unpack(ctx, f.store, record.Bundle) // apply meets the same failure
 	if !f.transfer.Postpones(record, contents.Shipments) {
 		f.expect(record.Entry, contents.Shipments)
 	}

@@ -111,7 +111,7 @@ func (f *Follower) applied(record store.Record) (next arrival) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.core.Took(len(record.Bundle))
-	if f.core.Applied(f.opts.Clock()) {
+	if f.appliedAt = f.opts.Clock(); f.core.Applied(f.appliedAt) {
 		f.publishFreshness()
 	}
 	next, f.early[position%protocol.MaxEarly] = f.early.after(position), arrival{}

@@ -286,7 +286,9 @@ func (n *node) run(upstreams ...string) {
 func (n *node) requireCurrent() {
 	n.origin.t.Helper()
 	n.requireShown()
-	eventually(n.origin.t, func() bool { return !n.store.HasGap() }, n.credentials.Name+" fills in")
+	eventually(n.origin.t, func() bool {
+		return n.store.ProvenWholeAt() == n.store.Head().Position && !n.store.HasGap()
+	}, n.credentials.Name+" fills in")
 	n.requireShown()
 }
 

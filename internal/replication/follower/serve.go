@@ -39,6 +39,7 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 			budget:     rate.NewLimiter(protocol.SmallRate, protocol.SmallBurst),
 			moved:      make(chan struct{}, 1),
 		}
+		s.downstream.GaugeBy(conn.Rate)
 		defer s.downstream.Close()
 		return s.run(ctx)
 	})

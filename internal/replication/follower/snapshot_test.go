@@ -33,7 +33,7 @@ func (f *haltingFormat) HashAll(chunks []chunk.Chunk) { chunktest.HashEach(f, ch
 
 func TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt(t *testing.T) {
 	o := newOrigin(t)
-	o.create("main", 2)
+	tip := o.create("main", 2)
 	format := &haltingFormat{resumed: make(chan struct{})}
 	resume := sync.OnceFunc(func() { close(format.resumed) })
 	defer resume()
@@ -45,6 +45,8 @@ func TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt(t *testing.T) {
 	leaf.requireCurrent()
 	wantedAt := leaf.store.Head().Position
 	format.armed.Store(true)
+	edit := o.graph.Edit(tip) // which is short enough to be unpacked before it shows
+	o.set("main", edit.Root, edit.Chunks)
 	o.create("next", 3)
 	eventually(t, format.halted.Load, "an entry is admitted, and not yet applied")
 

@@ -44,6 +44,8 @@ type Receipt struct {
 	Stored reflog.Position
 	// Local closes the window that earlier receipts have opened: the link has turned out to be shorter than localTrip.
 	Local bool `cbor:",omitempty"`
+	// Near says that the link is that short, whether or not it has a window.
+	Near bool `cbor:",omitempty"`
 	// Late says that entries take over lateAfter to reach the follower.
 	Late bool `cbor:",omitempty"`
 }
@@ -58,6 +60,9 @@ type window struct {
 	// so, and lasts until entries and detached bundles are both on time.
 	narrow, late bool
 	lateAt       time.Duration
+	// near is that of the latest receipt. rate may be nil.
+	near bool
+	rate func() float64
 	// least is the part of the window that does not depend on the link's rate.
 	least int
 	// waiting is a head that has yet to be sent, and since when. Its head is zero if all are sent.
@@ -168,7 +173,7 @@ func (w *window) take(now time.Duration, r Receipt) {
 	w.settle(now, r)
 	isOverdue := func(f flow) bool { return len(f.detached) > 0 && now-f.detached[0].sentAt >= lateAfter }
 	staysLate := w.late && (now-w.lateAt < slowCatchUp || slices.ContainsFunc(w.flows[:], isOverdue))
-	if w.open, w.late = !r.Local, r.Late || staysLate; r.Late {
+	if w.open, w.near, w.late = !r.Local, r.Near, r.Late || staysLate; r.Late {
 		w.lateAt = now
 	}
 }
@@ -232,7 +237,7 @@ func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) 
 		return false
 	}
 	kind := w.flowFor(entry, size)
-	full := kind.isFull(now, w.least) || w.hasBacklog(now) || w.shut && size > MaxSmallRecord
+	full := kind.isFull(now, w.least) || w.hasBacklog(now) || w.isTooLong(size) || w.shut && size > MaxSmallRecord
 	kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
 	return full
 }
@@ -257,10 +262,11 @@ func (f *Follower) sendReceipt() {
 	if u == nil {
 		return
 	}
-	local := !f.isRelay() && u.shortestTrip < localTrip
+	near := u.shortestTrip < localTrip
+	local := near && !f.isRelay()
 	if local && u.receipted || !local && !u.hasCourier() {
 		u.receipted = true
-		receipt := Receipt{Received: f.Received(), Stored: f.host.Stored(), Local: local, Late: f.isLate()}
+		receipt := Receipt{Received: f.Received(), Stored: f.host.Stored(), Local: local, Near: near, Late: f.isLate()}
 		f.host.Send(u.address, Up{Receipt: &receipt})
 	}
 }

@@ -108,3 +108,19 @@ func TestAFollowerThatIsLateGetsFewBundlesWithItsEntries(t *testing.T) {
 		require.Equal(t, c.window, attached, name)
 	}
 }
+
+func TestABundleThatWouldFillAFarLinkByItselfIsDetached(t *testing.T) {
+	detaches := func(size int, rate float64, near bool) bool {
+		d, position := NewDownstream("relay", status.Relay, NewCouriers([32]byte{})), reflog.Position(1)
+		d.GaugeBy(func() float64 { return rate })
+		require.NoError(t, d.Receive(time.Second, Up{Subscription: 1, Subscribe: &position, Receipt: &Receipt{Near: near}}))
+		d.Cursor(time.Second, position)
+		return d.Detaches(time.Second, &reflog.Entry{Mark: reflog.Mark{Position: position + 1}}, size)
+	}
+	const long, unknown, slow, fast = 1 << 20, 0, 1e6, 12e6
+	require.True(t, detaches(long, unknown, false))
+	require.True(t, detaches(long, slow, false))
+	require.False(t, detaches(long, fast, false))
+	require.False(t, detaches(long, unknown, true))
+	require.False(t, detaches(leastWindow, slow/100, false))
+}

@@ -181,9 +181,7 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 // applyBundle stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas. It
 // returns the address of the first chunk.
 func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
-	bases := x.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := x.Unpack(ctx, bases, packed)
+	contents, err := x.Unpack(ctx, x.store, packed)
 	if err != nil || len(contents.Chunks) == 0 {
 		return root, err
 	}

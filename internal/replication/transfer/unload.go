@@ -264,9 +264,7 @@ func (x *Exchange) unpackCommit(ctx context.Context, stage *store.Stage, packed 
 func (x *Exchange) unpackPart(
 	ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64, novelty *novelty,
 ) error {
-	bases := x.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := x.Unpack(ctx, bases, part)
+	contents, err := x.Unpack(ctx, x.store, part)
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}

@@ -21,7 +21,9 @@ var functions = map[string]arity{
 // repeatable are the functions that may stay in a plan from one statement to the next.
 var repeatable = []string{
 	"values", "coalesce", "ifnull", "if", "greatest", "least", "concat", "abs", "round",
-	"json_set", "json_remove", "json_merge_patch",
+	"lower", "upper", "nullif", "json_set", "json_insert", "json_replace", "json_remove", "json_merge_patch",
+	"json_object", "json_array", "json_extract", "json_unquote",
+	"point", "st_srid", "st_x", "st_y", "st_latitude", "st_longitude",
 }
 
 // momentary are the functions that need no parentheses. A plan may have their values in their place.

@@ -62,6 +62,9 @@ type lexer struct {
 	placeholders int
 }
 
+// rest is the list of so many items that begins here.
+func (l *lexer) rest(count int) List { return List{count, l.at, l.placeholders} }
+
 // peek gives 0 at the end of the text.
 func (l *lexer) peek() byte {
 	if l.at < len(l.text) {

@@ -23,13 +23,18 @@ type Constant struct {
 // Reader evaluates the constants of a Write, as the planner's expressions for them would be.
 type Reader struct {
 	lexer
-	catalog  sql.Catalog
+	*Functions
 	builder  *planbuilder.Builder
 	textType sql.Type
-	// calls take their arguments from a row.
-	calls map[callShape]sql.Expression
 	// arguments is a stack.
 	arguments sql.Row
+}
+
+// Functions keeps those that constants have called, for one Reader after another.
+type Functions struct {
+	Catalog sql.Catalog
+	// calls take their arguments from a row.
+	calls map[callShape]sql.Expression
 }
 
 type callShape struct {
@@ -38,12 +43,15 @@ type callShape struct {
 }
 
 // NewReader returns one that is not safe for concurrent use. Seek must come first.
-func (w *Write) NewReader(ctx *sql.Context, catalog sql.Catalog) *Reader {
-	return &Reader{lexer: w.source, catalog: catalog, textType: types.CreateLongText(ctx.GetCollation())}
+func (w *Write) NewReader(ctx *sql.Context, functions *Functions) *Reader {
+	return &Reader{lexer: w.source, Functions: functions, textType: types.CreateLongText(ctx.GetCollation())}
 }
 
 // Seek goes to the first constant of a list.
 func (r *Reader) Seek(list List) { r.at, r.placeholders = list.at, list.placeholders }
+
+// Rest gives what is left of the list, if that is so many items. The reader must be between two.
+func (r *Reader) Rest(count int) List { return r.rest(count) }
 
 // Next evaluates the list's next constant, row by row. There must be one. The value is meant for a column of a type.
 func (r *Reader) Next(ctx *sql.Context, column sql.Type) (_ Constant, err error) {
@@ -91,7 +99,7 @@ func (r *Reader) Next(ctx *sql.Context, column sql.Type) (_ Constant, err error)
 
 func (r *Reader) planned(ctx *sql.Context, value *sqlparser.SQLVal) sql.Expression {
 	if r.builder == nil {
-		r.builder = planbuilder.New(ctx, r.catalog, nil)
+		r.builder = planbuilder.New(ctx, r.Catalog, nil)
 	}
 	return r.builder.ConvertVal(value)
 }
@@ -124,12 +132,12 @@ func (r *Reader) call(ctx *sql.Context, name string) (Constant, error) {
 	return Evaluate(ctx, function, r.arguments[first:])
 }
 
-func (r *Reader) function(ctx *sql.Context, shape callShape) (sql.Expression, error) {
+func (f *Functions) function(ctx *sql.Context, shape callShape) (sql.Expression, error) {
 	const maxCalls = 64
-	if known, found := r.calls[shape]; found {
+	if known, found := f.calls[shape]; found {
 		return known, nil
 	}
-	declared, found := r.catalog.Function(ctx, "", strings.ToLower(shape.name))
+	declared, found := f.Catalog.Function(ctx, "", strings.ToLower(shape.name))
 	if !found {
 		return nil, sql.ErrFunctionNotFound.New(shape.name)
 	}
@@ -138,11 +146,12 @@ func (r *Reader) function(ctx *sql.Context, shape callShape) (sql.Expression, er
 		arguments[i] = expression.NewGetField(i, types.LongText, "", true)
 	}
 	function, err := declared.NewInstance(ctx, arguments)
-	if r.calls == nil || len(r.calls) == maxCalls {
-		r.calls = make(map[callShape]sql.Expression)
+	if f.calls == nil || len(f.calls) == maxCalls {
+		f.calls = make(map[callShape]sql.Expression)
 	}
 	if err == nil {
-		r.calls[shape] = function
+		shape.name = strings.Clone(shape.name) // which would keep the statement's text
+		f.calls[shape] = function
 	}
 	return function, err
 }

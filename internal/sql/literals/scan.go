@@ -29,6 +29,8 @@ type Write struct {
 	Compared []List
 
 	source lexer
+	// parts has the start of each part of Rows but the first.
+	parts []List
 	// The sample lacks this part of the text. No placeholder follows it, unless it is empty.
 	cutStart, cutEnd int
 	cutPlaceholders  int
@@ -39,6 +41,19 @@ type List struct {
 	Count int
 	// at is where the first begins, after so many placeholders.
 	at, placeholders int
+}
+
+// PartSize is how many rows a part has, except for the last.
+const PartSize = 16
+
+// Part gives the part of Rows that begins with a row, whose number must be a multiple of PartSize.
+func (w *Write) Part(first int) List {
+	part := w.Rows
+	if first > 0 {
+		part = w.parts[first/PartSize-1]
+	}
+	part.Count = min(w.Rows.Count-first, PartSize)
+	return part
 }
 
 // Sample gives the statement with only the first of its rows or listed values, and the bindings that are left.
@@ -112,8 +127,12 @@ func (s *scanner) insert() bool {
 	if !s.columns() || !s.skipWord("values") && !s.skipWord("value") {
 		return false
 	}
-	width := -1
+	width, rows := -1, 0
 	s.write.Rows = s.list(func() bool {
+		if rows > 0 && rows%PartSize == 0 {
+			s.write.parts = append(s.write.parts, s.rest(0))
+		}
+		rows++
 		count := 0
 		for more := s.skip('('); more; more = s.skip(',') {
 			if count++; s.constant(0) == unknown {
@@ -225,7 +244,7 @@ func (s *scanner) takeOut(start lexer, count int) List {
 		s.shape = make([]byte, 0, usualShape)
 	}
 	s.shape, s.shaped = append(append(s.shape, s.text[s.shaped:start.at]...), '?'), s.at
-	return List{count, start.at, start.placeholders}
+	return start.rest(count)
 }
 
 // constant reads one, which may be a call with constants for its arguments.

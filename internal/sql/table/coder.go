@@ -29,6 +29,8 @@ type coder struct {
 	// rowNumber is for messages.
 	rowNumber int64
 	rules     *rules
+	// defaultTimes is for plainDefault, by column.
+	defaultTimes map[int]any
 	// dolts has the formulas that keyInDolt has needed so far, by column.
 	dolts []sql.Expression
 }
@@ -242,6 +244,15 @@ func (c *coder) Revise(ctx *sql.Context, before, after sql.Row, assigned []int) 
 		}
 	}
 	return true, c.Regenerate(ctx, after, before)
+}
+
+// EncodeRevised is Encode for the new values of a stored row, which may be the zero Row. It keeps the blobs that stay.
+func (c *coder) EncodeRevised(ctx *sql.Context, stored layout.Row, before, after sql.Row, reuse layout.Row) (layout.Row, error) {
+	kept := layout.Kept{From: stored}
+	if stored.Exists() {
+		kept.Columns = sameLargeValues(c.layout, before, after)
+	}
+	return c.EncodeKeeping(ctx, after, kept, reuse)
 }
 
 // Check refuses a row that fails an enforced check, or has a NULL where none may be.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -62,29 +61,6 @@ func (c *contents) pending() (size int) {
 		size += m.Pending()
 	}
 	return size
-}
-
-// settle puts all pending edits into the trees.
-func (c *contents) settle(ctx context.Context, storage *edits.Storage) (*contents, error) {
-	const worthAGoroutine = 64 << 10
-	pending := c.pending()
-	if pending == 0 {
-		return c, nil
-	}
-	next := c.copy()
-	settle := func(i int) (err error) {
-		next.maps[i], err = c.maps[i].Settle(ctx, storage, c.index(i))
-		return err
-	}
-	if pending >= worthAGoroutine {
-		return next, parallel.EachInBulk(len(c.maps), settle)
-	}
-	for i := range c.maps {
-		if err := settle(i); err != nil {
-			return nil, err
-		}
-	}
-	return next, nil
 }
 
 // store writes the table, and returns it with its address.

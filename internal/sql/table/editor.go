@@ -14,6 +14,9 @@ type editor struct {
 	writer *writer
 	// enforcer is set with writer, if the table has a part in a foreign key and the session checks those.
 	enforcer *enforcer
+	sketch   *sketch
+	// expected is about how many rows will change, or 0 if that is not known.
+	expected int
 }
 
 // Inserter implements sql.InsertableTable.
@@ -115,6 +118,7 @@ func (e *editor) openWriter(ctx *sql.Context) error {
 		root.writers = make(map[string]*writer)
 	}
 	e.writer = root.newWriter(name, table)
+	e.writer.expect(e.expected)
 	e.writer.protector, root.writers[name] = root, e.writer
 	return nil
 }
@@ -221,6 +225,9 @@ func (e *editor) Revise(ctx *sql.Context, c *coder, before, after sql.Row, chang
 func (e *editor) keyOf(ctx *sql.Context, values sql.Row) (tuple.Tuple, error) {
 	if err := e.open(ctx); err != nil {
 		return nil, err
+	}
+	if key := e.sketch.keyOf(values); key != nil {
+		return key, nil
 	}
 	return e.writer.coder.EncodeKey(ctx, values, nil)
 }

@@ -32,14 +32,16 @@ const maxEdgeBytes = 128
 
 // keysBetween gives the range from low to the last sort key that starts with high.
 func keysBetween(low, high []byte) KeyRange {
-	end := bytes.Clone(high[:min(len(high), maxEdgeBytes)])
+	low, high = low[:min(len(low), maxEdgeBytes)], high[:min(len(high), maxEdgeBytes)]
+	both := slices.Concat(low, high)
+	end := both[len(low):]
 	for len(end) > 0 && end[len(end)-1] == 0xff {
 		end = end[:len(end)-1]
 	}
 	if len(end) > 0 {
 		end[len(end)-1]++
 	}
-	return KeyRange{Low: bytes.Clone(low[:min(len(low), maxEdgeBytes)]), High: end}
+	return KeyRange{Low: both[:len(low):len(low)], High: end}
 }
 
 func (r KeyRange) endsAfter(key []byte) bool {

@@ -38,7 +38,7 @@ func (in *insertion) load(ctx *sql.Context, values sql.Row, given []bool) error 
 	if key := in.coder.layout.AutoIncrement; key >= 0 && values[key] == nil {
 		row.given[key] = false
 	}
-	if err := in.fill(ctx, row); err != nil {
+	if err := in.coder.fill(ctx, row, in.number); err != nil {
 		return err
 	}
 	if err := in.coder.testChecks(ctx, values); err != nil {

@@ -89,7 +89,7 @@ func (m *merger) run(ctx *sql.Context) (chunk.Addr, error) {
 	} else if len(m.pairings) > 0 {
 		return chunk.Addr{}, m.pairings[0].Unused()
 	}
-	m.editBytes = m.root.PendingBytes()
+	m.editBytes += m.root.PendingBytes()
 	return m.root.Flush(ctx)
 }
 
@@ -100,6 +100,7 @@ type merger struct {
 	base, ours, theirs *rootValue
 	branches           Branches
 	listed             RowChanges
+	joined             joinedTrees
 	clashes            []string
 	winners            Winners
 	// pairings has those that no table has taken yet.
@@ -137,17 +138,18 @@ func (m *merger) merge(ctx *sql.Context) error {
 	if !collationOK {
 		return m.clash("both sides changed the database's collation")
 	}
-	var added []string
-	var viewsChanged bool
+	var changed, added []string
 	for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(m.theirs)) {
 		if err != nil {
 			return err
 		}
 		name := string(difference.Key())
-		viewsChanged = viewsChanged || name == fragmentTable
-		if difference.From.Key == nil {
+		if changed = append(changed, name); difference.From.Key == nil {
 			added = append(added, name)
 		}
+	}
+	m.joined = m.joinAhead(ctx, changed)
+	for _, name := range changed {
 		if err := m.mergeTable(ctx, name); err != nil {
 			return err
 		}
@@ -158,7 +160,7 @@ func (m *merger) merge(ctx *sql.Context) error {
 	if err := m.refuseNamesakes(ctx, added); err != nil || len(m.clashes) > 0 {
 		return err
 	}
-	if viewsChanged || len(added) > 0 {
+	if slices.Contains(changed, fragmentTable) || len(added) > 0 {
 		if err := m.refuseHiddenViews(ctx); err != nil || len(m.clashes) > 0 {
 			return err
 		}

@@ -77,6 +77,14 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 		m.shape(r.base.layout)
 		return errPreviewEnded
 	}
+	if err := r.findFew(ctx); err != nil {
+		return err
+	}
+	if merged, err := r.mergeTrees(ctx); err != nil {
+		return err
+	} else if merged != nil {
+		return r.keep(ctx, merged)
+	}
 	if err := r.editLargerChange(ctx); err != nil {
 		return err
 	}
@@ -108,30 +116,36 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	if err != nil {
 		return err
 	}
-	merged.autoIncrement = max(merged.autoIncrement, theirs.autoIncrement)
-	m.root.set(name, merged)
-	return m.root.limitPending(ctx)
+	return r.keep(ctx, merged)
 }
 
-// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
-// both changes together, so it costs what the smaller does.
-func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
+func (r *rowMerger) keep(ctx *sql.Context, merged *contents) error {
+	merged.autoIncrement = max(merged.autoIncrement, r.theirs.autoIncrement)
+	r.root.set(r.name, merged)
+	return r.root.limitPending(ctx)
+}
+
+func (r *rowMerger) findFew(ctx *sql.Context) error {
 	if r.few = r.listed[versions{r.base.addr, r.theirs.addr}]; r.few != nil {
 		return nil
 	}
 	theirs, err := r.root.differ(ctx, r.base, r.theirs)
-	if err != nil {
-		return err
+	if err == nil {
+		r.few, err = listFew(ctx, theirs)
 	}
-	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
-		return err
-	}
+	return err
+}
+
+// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
+// both changes together, so it costs what the smaller does.
+func (r *rowMerger) editLargerChange(ctx *sql.Context) error {
 	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || len(r.byUs.replaced)+len(r.byUs.emptied) > 0 ||
-		r.keptAs != "" {
+		r.keptAs != "" || r.few != nil {
 		return nil
 	}
-	ours, err := r.root.differ(ctx, r.base, r.ours)
-	if err != nil {
+	ours, ourErr := r.root.differ(ctx, r.base, r.ours)
+	theirs, theirErr := r.root.differ(ctx, r.base, r.theirs)
+	if err := cmp.Or(ourErr, theirErr); err != nil {
 		return err
 	}
 	for {

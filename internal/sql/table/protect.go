@@ -125,7 +125,7 @@ func (r *Root) LockTable(name string) {
 }
 
 // Succeed takes over the footprint of the Root that this one replaces in a transaction.
-func (r *Root) Succeed(old *Root) { r.protection = old.protection }
+func (r *Root) Succeed(old *Root) { r.protection, r.writtenBefore = old.protection, old.WrittenBytes() }
 
 func (r *Root) readMode() ReadMode {
 	asked := r.store.ReadMode
@@ -180,7 +180,7 @@ func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, 
 
 // keys gives a range that holds the span. It includes both ends.
 func (s *span) keys() KeyRange {
-	var low, high []byte
+	low, high := make([]byte, 0, usualSortKey), make([]byte, 0, usualSortKey)
 	for _, field := range s.fields[:s.contiguous] {
 		if field.low.set {
 			low = field.order.AppendSortKey(low, field.low.field)

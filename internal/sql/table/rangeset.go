@@ -9,6 +9,9 @@ import (
 // maxRanges bounds a footprint. Past it neighbours are joined, which may cause a clash but cannot hide one.
 const maxRanges = 16384
 
+// usualSortKey is room that spares most sort keys their growing.
+const usualSortKey = 32
+
 // rangeSet is a Footprint that is being gathered, in bounded memory.
 type rangeSet struct {
 	ranges Footprint
@@ -27,10 +30,12 @@ func (p *rangeSet) add(table, index string, keys KeyRange) {
 	if p.ranges == nil {
 		p.ranges = Footprint{}
 	}
-	if p.ranges[table] == nil {
-		p.ranges[table] = map[string]KeyRanges{}
+	indexes := p.ranges[table]
+	if indexes == nil {
+		indexes = map[string]KeyRanges{}
+		p.ranges[table] = indexes
 	}
-	p.ranges[table][index] = append(p.ranges[table][index], keys)
+	indexes[index] = append(indexes[index], keys)
 	if p.count++; p.count > max(maxRanges, 2*p.kept) {
 		p.thin()
 	}
@@ -63,7 +68,7 @@ func (p *rangeSet) addRow(table string, primary *layout.Index, key tuple.Tuple) 
 		p.addTable(table)
 		return
 	}
-	sortKey := primary.Order.AppendSortKey(nil, key)
+	sortKey := primary.Order.AppendSortKey(make([]byte, 0, usualSortKey), key)
 	p.add(table, layout.PrimaryName, keysBetween(sortKey, sortKey))
 }
 

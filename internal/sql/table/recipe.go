@@ -21,7 +21,8 @@ type Recipe struct {
 	// assignments are those of an UPDATE.
 	assignments []assignment
 	// rules are those of the last run, if it needed any.
-	rules *rules
+	rules     *rules
+	functions literals.Functions
 }
 
 // RecipeOf takes the rows of a sample that has been planned but not run, and the columns that its WHERE clause compares.
@@ -79,7 +80,8 @@ func (r *Recipe) Suits(t *Table) bool { return t.currentLayout() == r.layout }
 // Begin returns the result of a statement, which is run when that is read. It returns nil, and has done nothing, if the
 // statement's keys need a plan. The recipe must suit the table.
 func (r *Recipe) Begin(ctx *sql.Context, t *Table, write *literals.Write, catalog sql.Catalog) sql.RowIter {
-	run := &recipeRun{Recipe: r, write: write, constants: write.NewReader(ctx, catalog)}
+	r.functions.Catalog = catalog
+	run := &recipeRun{Recipe: r, write: write, constants: write.NewReader(ctx, &r.functions)}
 	if r.insert == nil {
 		if run.sought = r.search.rowsFor(ctx, r.layout, write.Compared, run.constants); run.sought == nil {
 			return nil
@@ -109,38 +111,48 @@ func (r *recipeRun) on(ctx *sql.Context, s *statement, t *Table) error {
 	if r.insert != nil {
 		in := s.newInsertion(ctx, e, c, *r.insert)
 		defer in.reportKey()
-		return r.insertRows(ctx, in)
+		e.expected = r.write.Rows.Count
+		t.expectRows(r.write.Rows.Count)
+		if sketching := r.newSketching(ctx, t, c, r.write.Rows.Count, r.insert.onDuplicate); sketching != nil {
+			return sketching.insert(r, in)
+		}
+		return r.insertList(ctx, in, r.write.Rows)
 	}
 	if err := r.search.start(ctx, t, r.sought); err != nil {
 		return err
 	}
+	e.expected = len(r.sought.spans)
 	found := func(visit func(sql.Row) error) error { return drain(ctx, r.sought, visit) }
+	if sketching := r.newSketching(ctx, t, c, len(r.sought.spans), r.assignments); sketching != nil {
+		found = sketching.found(r.sought, r.search.unread, e)
+	}
 	only := &target{editor: e, coder: c}
 	if len(r.assignments) == 0 {
 		return s.deleteFound(ctx, []*target{only}, found)
 	}
-	assignments := slices.Clone(r.assignments)
-	for i, value := range r.write.Assigned {
-		if value.Count > 0 {
-			assignments[i].constant = func(ctx *sql.Context) (literals.Constant, error) {
-				r.constants.Seek(value)
-				return r.constants.Next(ctx, r.layout.Columns[r.assignments[i].column].Codec.Type)
-			}
-		}
-	}
+	assignments := bindConstants(r.assignments, r.write, r.constants, r.layout)
 	return s.updateFound(ctx,
 		[]*updateTarget{{target: only, assignments: assignments, columns: columnsOf(assignments), immediate: true}}, found)
 }
 
+// bindConstants gives a copy of an UPDATE's assignments the constants of one statement.
+func bindConstants(assignments []assignment, write *literals.Write, from *literals.Reader, l *layout.Layout) []assignment {
+	bound := slices.Clone(assignments)
+	for i, a := range assignments {
+		if value := write.Assigned[i]; value.Count > 0 {
+			bound[i].constant = func(ctx *sql.Context) (literals.Constant, error) {
+				from.Seek(value)
+				return from.Next(ctx, l.Columns[a.column].Codec.Type)
+			}
+		}
+	}
+	return bound
+}
+
 // keepRules leaves out those that may be of one statement, as a seeded RAND() is.
 func (r *Recipe) keepRules(c *coder) {
-	if c.rules == r.rules {
+	if c.rules == r.rules || !hasRepeatableColumns(r.layout) {
 		return
-	}
-	for _, column := range r.layout.Columns {
-		if !literals.IsRepeatable(column.Default) || !literals.IsRepeatable(column.OnUpdate) {
-			return
-		}
 	}
 	for _, check := range r.layout.Message.Checks {
 		if !literals.IsRepeatable(check.Expression) {
@@ -150,19 +162,18 @@ func (r *Recipe) keepRules(c *coder) {
 	r.rules = c.rules
 }
 
-func (r *recipeRun) insertRows(ctx *sql.Context, in *insertion) error {
-	in.editor.table.expectRows(r.write.Rows.Count)
-	r.constants.Seek(r.write.Rows)
-	for range r.write.Rows.Count {
-		row := in.begin()
-		for _, column := range in.columns {
-			constant, err := r.constants.Next(ctx, r.layout.Columns[column].Codec.Type)
-			if err == nil && constant.Type != nil {
-				err = in.set(ctx, row, column, constant.Value, constant.Type)
-			}
-			if err != nil {
-				return err
-			}
+func hasRepeatableColumns(l *layout.Layout) bool {
+	return !slices.ContainsFunc(l.Columns, func(column layout.Column) bool {
+		return !literals.IsRepeatable(column.Default) || !literals.IsRepeatable(column.OnUpdate)
+	})
+}
+
+func (r *recipeRun) insertList(ctx *sql.Context, in *insertion, rows literals.List) error {
+	r.constants.Seek(rows)
+	for range rows.Count {
+		row, err := in.read(ctx, r.constants)
+		if err != nil {
+			return err
 		}
 		if err := turns.SmallStep(ctx); err != nil {
 			return err

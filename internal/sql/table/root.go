@@ -55,6 +55,8 @@ type Root struct {
 	cascade    *cascade
 	drawn      drawn
 	protection protection
+	// writtenBefore is the WrittenBytes of the Root that this one succeeds.
+	writtenBefore int64
 	// standsInFor, unless it is nil, has the footprint that takes this Root's reads.
 	standsInFor *Root
 	// lastStored is the stored table that was last asked for, as a statement does many times. A prefetch asks on
@@ -107,7 +109,7 @@ func (r *Root) makeWritable() error {
 	}
 	out, err := r.store.Writable()
 	if err == nil {
-		r.storage.Out, r.storage.Source.Chunks = out, out
+		r.storage.Out, r.storage.Source.Chunks, r.storage.Written = out, out, new(atomic.Int64)
 	}
 	return err
 }
@@ -265,18 +267,9 @@ func (r *Root) Flush(ctx context.Context) (chunk.Addr, error) {
 	if err := r.makeWritable(); err != nil {
 		return chunk.Addr{}, err
 	}
-	addrs := make(map[string]chunk.Addr, len(r.changed))
-	for name, table := range r.changed {
-		addrs[name] = (chunk.Addr{})
-		if table == nil {
-			continue
-		}
-		stored, err := table.store(ctx, &r.storage)
-		if err != nil {
-			return chunk.Addr{}, err
-		}
-		addrs[name] = stored.addr
-		r.store.Cache.tables.Set(stored.addr, stored)
+	addrs, err := r.storeChanged(ctx)
+	if err != nil {
+		return chunk.Addr{}, err
 	}
 	tables, err := r.tablesOf(r.base).SetAddrs(ctx, r.storage.Out, addrs)
 	if err != nil {

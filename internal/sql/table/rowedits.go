@@ -106,7 +106,7 @@ func (r *Root) withEdits(ctx *sql.Context, name string, base, edited *contents) 
 		moved.maps[i] = own.Onto(head.maps[i])
 		// An entry of any other index belongs to one row, and so is as it was if that row is.
 		if index := head.index(i); (index.Primary || index.Unique) && own.Pending() > 0 {
-			if index.HasPrefix || index.HasLargeField || edits.MayHaveTwins(index) {
+			if !edits.FindsRivals(index) {
 				return nil, nil
 			}
 			if meets, err := own.Meets(ctx, &r.storage, index, head.maps[i]); meets || err != nil {

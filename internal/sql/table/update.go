@@ -210,23 +210,15 @@ func (s *statement) updateRow(
 	for range copies {
 		info.Matched++
 		t.coder.rowNumber++
-		copy(after, before)
-		for i, a := range t.assignments {
-			seen := row
-			if earlier != nil && t.immediate {
-				*earlier = append((*earlier)[:i], row.Copy())
-			} else if earlier != nil {
-				seen = earlier.after(t.sees[i], row)
-			}
-			if after[a.column], err = s.assigned(ctx, t.coder, a, seen, after); err != nil {
+		revised, changed := t.editor.sketch.revision(before)
+		if revised == nil {
+			copy(after, before)
+			revised = after
+			if changed, err = s.revise(ctx, t, before, after, row, earlier); err != nil {
 				return err
 			}
 		}
-		changed, err := t.coder.Revise(ctx, before, after, t.columns)
-		if err != nil {
-			return err
-		}
-		if err = t.editor.Revise(ctx, t.coder, before, after, changed); err == nil && changed {
+		if err = t.editor.Revise(ctx, t.coder, before, revised, changed); err == nil && changed {
 			info.Updated++
 		}
 		if err := s.skipped(ctx, err); err != nil {
@@ -234,4 +226,22 @@ func (s *statement) updateRow(
 		}
 	}
 	return nil
+}
+
+// revise applies a target's assignments to after, which begins as a copy of before. They are evaluated on row.
+func (s *statement) revise(
+	ctx *sql.Context, t *updateTarget, before, after, row sql.Row, earlier *stages,
+) (changed bool, err error) {
+	for i, a := range t.assignments {
+		seen := row
+		if earlier != nil && t.immediate {
+			*earlier = append((*earlier)[:i], row.Copy())
+		} else if earlier != nil {
+			seen = earlier.after(t.sees[i], row)
+		}
+		if after[a.column], err = s.assigned(ctx, t.coder, a, seen, after); err != nil {
+			return false, err
+		}
+	}
+	return t.coder.Revise(ctx, before, after, t.columns)
 }

@@ -25,16 +25,11 @@ func (in *insertion) upsert(ctx *sql.Context, rival sql.UniqueKeyError, values, 
 		}
 	}
 	before := rival.Existing
-	row := slices.Concat(before, values, found)
-	after := row[:len(before):len(before)]
-	for _, a := range in.onDuplicate {
-		if after[a.column], err = in.assigned(ctx, in.coder, a, row, after); err != nil {
+	after, changed := in.editor.sketch.revision(before)
+	if after == nil {
+		if after, changed, err = in.revise(ctx, before, values, found); err != nil {
 			return err
 		}
-	}
-	changed, err := in.coder.Revise(ctx, before, after, in.updated)
-	if err != nil {
-		return err
 	}
 	in.noteKey(after)
 	if err := in.editor.Revise(ctx, in.coder, before, after, changed); err != nil {
@@ -47,6 +42,19 @@ func (in *insertion) upsert(ctx *sql.Context, rival sql.UniqueKeyError, values, 
 		in.result.RowsAffected++
 	}
 	return in.give(ctx, after)
+}
+
+// revise gives a stored row as ON DUPLICATE KEY UPDATE leaves it.
+func (in *insertion) revise(ctx *sql.Context, before, values, found sql.Row) (after sql.Row, changed bool, err error) {
+	row := slices.Concat(before, values, found)
+	after = row[:len(before):len(before)]
+	for _, a := range in.onDuplicate {
+		if after[a.column], err = in.assigned(ctx, in.coder, a, row, after); err != nil {
+			return nil, false, err
+		}
+	}
+	changed, err = in.coder.Revise(ctx, before, after, in.updated)
+	return after, changed, err
 }
 
 // firstRival gives the row that an upsert changes, if its primary key is free. MySQL tries the unique keys without

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
@@ -36,6 +37,7 @@ type writer struct {
 	tellsRivals bool
 	// protector is told of each change. It is nil unless the writer is a statement's.
 	protector *Root
+	sketch    *sketch
 
 	// Scratch space.
 	row layout.Row
@@ -45,6 +47,8 @@ type writer struct {
 type indexWriter struct {
 	*edits.Writer
 	index *layout.Index
+	// position is that among the secondary indexes.
+	position int
 	// before and after are the entries of the row being changed. They are empty where there is no row.
 	before, after tuple.Tuple
 	// takesTwins is as the writer's, for this index.
@@ -60,19 +64,36 @@ func (r *Root) newWriter(name string, table *contents) *writer {
 	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], limit)
 	for i, index := range table.layout.Indexes {
 		w.indexes = append(w.indexes, &indexWriter{
-			Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index,
+			Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index, position: i,
 		})
 	}
 	return w
 }
 
-func (w *writer) finish() (*contents, error) {
-	errs := make([]error, len(w.table.maps))
-	w.table.maps[0], errs[0] = w.rows.Finish()
-	for i, index := range w.indexes {
-		w.table.maps[1+i], errs[1+i] = index.Finish()
+func (w *writer) expect(rows int) {
+	w.rows.Expect(rows)
+	for _, index := range w.indexes {
+		index.Expect(2 * rows) // an entry may leave, and another come
 	}
-	return w.table, errors.Join(errs...)
+}
+
+func (w *writer) finish() (_ *contents, err error) {
+	const worthOtherCores = 256
+	finish := func(i int) (err error) {
+		entries := w.rows
+		if i > 0 {
+			entries = w.indexes[i-1].Writer
+		}
+		w.table.maps[i], err = entries.Finish()
+		return err
+	}
+	if w.rows.Unsorted() >= worthOtherCores {
+		return w.table, parallel.Each(len(w.table.maps), finish)
+	}
+	for i := range w.table.maps {
+		err = errors.Join(err, finish(i))
+	}
+	return w.table, err
 }
 
 // abandon may follow finish, and then does nothing.
@@ -84,10 +105,16 @@ func (w *writer) abandon() {
 }
 
 func (w *writer) insert(ctx *sql.Context, values sql.Row) (err error) {
-	if w.row, err = w.coder.Encode(ctx, values, w.row); err != nil {
+	if sketched := w.sketch.encoding(values); sketched.Exists() {
+		w.setRow(sketched)
+	} else if w.row, err = w.coder.Encode(ctx, values, w.row); err != nil {
 		return err
 	}
 	return w.insertEncoded(ctx, w.row)
+}
+
+func (w *writer) setRow(row layout.Row) {
+	w.row.Key, w.row.Value = append(w.row.Key[:0], row.Key...), append(w.row.Value[:0], row.Value...)
 }
 
 func (w *writer) insertEncoded(ctx *sql.Context, row layout.Row) error {
@@ -114,7 +141,9 @@ func withCopies(row layout.Row, copies uint64) layout.Row {
 
 // stored finds the row that the engine means. The engine's own copy may be out of date, if a join met the row twice.
 func (w *writer) stored(ctx *sql.Context, values sql.Row) (row layout.Row, err error) {
-	if w.key, err = w.coder.EncodeKey(ctx, values, w.key); err != nil {
+	if sketched := w.sketch.keyOf(values); sketched != nil {
+		w.key = append(w.key[:0], sketched...)
+	} else if w.key, err = w.coder.EncodeKey(ctx, values, w.key); err != nil {
 		return row, err
 	}
 	if row, err = w.rows.Find(ctx, w.key); row.Exists() || err != nil || !w.table.layout.Keyless {
@@ -152,11 +181,9 @@ func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 	if l.Keyless {
 		return w.updateKeyless(ctx, existing, before, after)
 	}
-	kept := layout.Kept{From: existing}
-	if existing.Exists() {
-		kept.Columns = sameLargeValues(l, before, after)
-	}
-	if w.row, err = w.coder.EncodeKeeping(ctx, after, kept, w.row); err != nil {
+	if sketched := w.sketch.encodedRevision(existing, after); sketched.Exists() {
+		w.setRow(sketched)
+	} else if w.row, err = w.coder.EncodeRevised(ctx, existing, before, after, w.row); err != nil {
 		return err
 	}
 	if l.Primary.Order.Compare(w.key, w.row.Key) != 0 {
@@ -242,14 +269,14 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 		return nil
 	}
 	if before.Exists() {
-		if ix.before, err = w.coder.IndexKey(ctx, ix.index, before, ix.before); err != nil {
+		if ix.before, err = w.entryOf(ctx, ix, before, ix.before); err != nil {
 			return err
 		}
 	}
 	if !after.Exists() {
 		return nil
 	}
-	if ix.after, err = w.coder.IndexKey(ctx, ix.index, after, ix.after); err != nil {
+	if ix.after, err = w.entryOf(ctx, ix, after, ix.after); err != nil {
 		return err
 	}
 	if !ix.index.Unique || ix.index.HasNull(ix.after) {
@@ -270,6 +297,13 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 		return err
 	}
 	return w.duplicate(ctx, ix.index, rival)
+}
+
+func (w *writer) entryOf(ctx *sql.Context, ix *indexWriter, row layout.Row, reuse tuple.Tuple) (tuple.Tuple, error) {
+	if sketched := w.sketch.entriesOf(row); sketched != nil {
+		return append(reuse[:0], sketched[ix.position]...), nil
+	}
+	return w.coder.IndexKey(ctx, ix.index, row, reuse)
 }
 
 // keepsPlace reports whether the stored order finds the declared fields equal before and after.
@@ -347,9 +381,12 @@ func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.R
 	if !w.tellsRivals {
 		return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
 	}
-	values, err := w.coder.Decode(ctx, rival)
-	if err != nil {
-		return err
+	values := w.sketch.decoding(rival)
+	if values == nil {
+		var err error
+		if values, err = w.coder.Decode(ctx, rival); err != nil {
+			return err
+		}
 	}
 	return &rivalError{IsPK: index.Primary, Existing: values}
 }

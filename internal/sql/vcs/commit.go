@@ -86,6 +86,8 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	d := t.draft(c, root)
 	if unbuilt != nil {
 		d.unbuilt, d.editBytes = unbuilt, t.stage.size()+int64(c.Root.PendingBytes())
+	} else if written := c.Root.WrittenBytes(); written <= maxQueuedBytes && options.Alteration == nil {
+		d.editBytes = written
 	}
 	d.Meta, d.amend, d.Repeatable, d.Touched = options.Meta, options.Amend, options.Repeatable, touched
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})

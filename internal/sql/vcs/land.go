@@ -18,7 +18,7 @@ const (
 	maxQueuedBytes = 1 << 20
 	// Scattered edits write many chunks, which travel as short deltas. Up to maxQueuedEdits may write maxScatteredBytes.
 	maxQueuedEdits    = 4 << 20
-	maxScatteredBytes = 16 << 20
+	maxScatteredBytes = 48 << 20
 )
 
 // fitsQueue reports whether the writers behind a draft may wait while its chunks are packed and sent.

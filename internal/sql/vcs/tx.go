@@ -294,6 +294,9 @@ func (t *Tx) StartWriting() error {
 		if err != nil {
 			return err
 		}
+		if consulting, ok := stage.(repo.Consulting); ok {
+			consulting.Consult(t.repo.nodes)
+		}
 		t.stage = &meteredStage{Stage: stage, limit: t.repo.maxBytes}
 	}
 	return t.owner.MayWrite()

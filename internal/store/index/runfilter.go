@@ -51,6 +51,24 @@ func (r *Run) mayHave(addr *chunk.Addr, trust Trust) bool {
 	return unset == 0
 }
 
+// CheckFilter reads the whole filter, and leaves the run Degraded if a block is damaged.
+func (r *Run) CheckFilter() error {
+	const blocksPerRead = 4096
+	blocks := make([]byte, min(r.FilterBlocks, blocksPerRead)*blockSize)
+	for n := range r.FilterBlocks {
+		if n%blocksPerRead == 0 {
+			blocks = blocks[:min(r.FilterBlocks-n, blocksPerRead)*blockSize]
+			if err := r.File.FillAround(blocks, r.blockOffset(n)); err != nil {
+				return err
+			}
+		}
+		if !isWhole(n, blocks[n%blocksPerRead*blockSize:][:blockSize]) {
+			r.degraded.Store(true)
+		}
+	}
+	return nil
+}
+
 // appendFilter reads back the buckets that were written, so that it needs no memory for the size of the run.
 func (w *runWriter) appendFilter(ctx context.Context) error {
 	blocks := w.run.Count / blockLoad

@@ -54,22 +54,26 @@ func Append(w *files.Writer, addr chunk.Addr, record Record) Location {
 
 // Read returns the record at a location, in buf if it fits there.
 func Read(file *files.File, addr chunk.Addr, at Location, buf []byte) (Record, error) {
+	stored := slices.Grow(buf[:0], int(at.Length))[:at.Length]
+	if err := file.Fill(stored, int64(at.Offset)); err != nil {
+		return Record{}, err
+	}
+	return Decode(addr, at, stored)
+}
+
+// Decode is Read for bytes that have been read from the location. The record shares their memory.
+func Decode(addr chunk.Addr, at Location, stored []byte) (Record, error) {
 	baseSize := 0
 	if at.IsDelta {
 		baseSize = chunk.AddrSize
 	}
-	if end := int(at.Length) - checksumSize; end > baseSize {
-		stored := slices.Grow(buf[:0], int(at.Length))[:at.Length]
-		if err := file.Fill(stored, int64(at.Offset)); err != nil {
-			return Record{}, err
-		}
-		if binary.LittleEndian.Uint32(stored[end:]) == files.Checksum(seed(addr, at), stored[:end]) {
-			record := Record{Block: stored[baseSize:end]}
-			copy(record.Base[:], stored[:baseSize])
-			return record, nil
-		}
+	end := len(stored) - checksumSize
+	if end <= baseSize || binary.LittleEndian.Uint32(stored[end:]) != files.Checksum(seed(addr, at), stored[:end]) {
+		return Record{}, fmt.Errorf("%w: chunk %s in pack %d fails its checksum", files.ErrCorrupt, addr, at.Pack)
 	}
-	return Record{}, fmt.Errorf("%w: chunk %s in pack %d fails its checksum", files.ErrCorrupt, addr, at.Pack)
+	record := Record{Block: stored[baseSize:end]}
+	copy(record.Base[:], stored[:baseSize])
+	return record, nil
 }
 
 // Whole returns the chunk in the bytes of a whole record, and whether their checksum is right.

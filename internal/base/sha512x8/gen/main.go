@@ -27,7 +27,15 @@ var (
 func main() {
 	ConstraintExpr("!purego")
 	constants, byteSwap := roundConstants(), byteSwapMask()
-	TEXT("blocksAVX512", NOSPLIT, "func(state *[8][8]uint64, data *[8]*byte, count int)")
+	blocksAVX512(constants, byteSwap)
+	blocksAVX2(constants, byteSwap)
+	Generate()
+}
+
+const signature = "func(state *[8][8]uint64, data *[8]*byte, count int)"
+
+func blocksAVX512(constants, byteSwap Mem) {
+	TEXT("blocksAVX512", NOSPLIT, signature)
 	Pragma("noescape")
 	Doc("blocksAVX512 hashes count blocks, at least one, from each of data. state[w][l] is word w of lane l.")
 	state, data := Mem{Base: Load(Param("state"), GP64())}, Mem{Base: Load(Param("data"), GP64())}
@@ -56,7 +64,6 @@ func main() {
 	JNZ(LabelRef("block"))
 	VZEROUPPER()
 	RET()
-	Generate()
 }
 
 // loadWords reads eight big-endian words of each message, and transposes them in three steps.

@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -124,9 +125,9 @@ func (n *Node) encodeTupleMap(b builder) []byte {
 	return b.finish(KindTupleMap)
 }
 
+// rawUint16s lays them out as a vector of bytes, which differs only in its length.
 func (b builder) rawUint16s(raw []byte) offset {
-	b.StartVector(2, len(raw)/2, 2)
-	b.Pad(len(raw))
-	copy(b.Bytes[b.Head():], raw)
-	return b.EndVector(len(raw) / 2)
+	vector := b.CreateByteVector(raw)
+	binary.LittleEndian.PutUint32(b.Bytes[b.Head():], uint32(len(raw)/2))
+	return vector
 }

@@ -39,8 +39,12 @@ func (d *Differ) Narrow(within Range) { d.within = within }
 type side struct {
 	source Source
 	path   []frame
-	// passed counts the leaf entries before that part.
-	passed uint64
+	// passed counts the leaf entries before that part, and total those of the tree.
+	passed, total uint64
+}
+
+func sideOf(t Tree) side {
+	return side{source: t.Source, path: []frame{{node: t.Root}}, total: t.Count()}
 }
 
 // NewDiffer starts before the first difference.
@@ -49,11 +53,7 @@ func NewDiffer(ctx context.Context, from, to Tree) (*Differ, error) {
 }
 
 func newDiffer(from, to Tree) *Differ {
-	return &Differ{
-		compare: to.Layout.compare,
-		from:    side{source: from.Source, path: []frame{{node: from.Root}}},
-		to:      side{source: to.Source, path: []frame{{node: to.Root}}},
-	}
+	return &Differ{compare: to.Layout.compare, from: sideOf(from), to: sideOf(to)}
 }
 
 // Likeness says how far the bytes of one tree mean the same in another.
@@ -101,9 +101,7 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 		switch {
 		case fromLevel < 0 && toLevel < 0:
 			return Difference{}, false, nil
-		case !d.exhaustive && fromLevel == toLevel && bytes.Equal(from.Value, to.Value) &&
-			bytes.Equal(from.Key, to.Key):
-			d.skipShared()
+		case !d.exhaustive && d.skipShared():
 		case fromLevel > 0 && fromLevel >= toLevel:
 			err = d.descend(ctx, &d.from)
 		case toLevel > 0:
@@ -118,20 +116,32 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 	}
 }
 
-// skipShared passes the heads, which are equal, and then as many more equal entries as their nodes have.
-func (d *Differ) skipShared() {
-	from, to := d.from.path[len(d.from.path)-1], d.to.path[len(d.to.path)-1]
-	count, most := 1, min(from.node.count-from.index, to.node.count-to.index)
+// skipShared passes the heads if they are equal, and then as many more equal entries as their nodes have.
+func (d *Differ) skipShared() bool {
+	count := d.from.sharedWith(&d.to)
+	if count > 0 {
+		d.from.skipSome(count)
+		d.to.skipSome(count)
+	}
+	return count > 0
+}
+
+// sharedWith counts the equal entries from the heads of two sides on, within their nodes.
+func (s *side) sharedWith(other *side) int {
+	if s.hasEnded() || other.hasEnded() || s.top().node.level != other.top().node.level {
+		return 0
+	}
+	a, b := s.top(), other.top()
+	count, most := 0, min(a.node.count-a.index, b.node.count-b.index)
 	// The address of a subtree stands for its last key too.
 	for ; count < most; count++ {
-		i, j := from.index+count, to.index+count
-		if !bytes.Equal(from.node.values.at(i), to.node.values.at(j)) ||
-			from.node.level == 0 && !bytes.Equal(from.node.keys.at(i), to.node.keys.at(j)) {
+		i, j := a.index+count, b.index+count
+		if !bytes.Equal(a.node.values.at(i), b.node.values.at(j)) ||
+			a.node.level == 0 && !bytes.Equal(a.node.keys.at(i), b.node.keys.at(j)) {
 			break
 		}
 	}
-	d.from.skipSome(count)
-	d.to.skipSome(count)
+	return count
 }
 
 // take consumes the lesser of two leaf entries, or both if their keys are equal. A side that has ended has no key.
@@ -158,17 +168,26 @@ func (d *Differ) take(ctx context.Context, from, to Entry) (difference Differenc
 
 // head returns the next entry with the level of its node, or -1 at the end.
 func (s *side) head() (Entry, int) {
-	for ; len(s.path) > 0; s.path = s.path[:len(s.path)-1] {
-		if f := s.path[len(s.path)-1]; f.valid() {
-			entry := Entry{f.node.keys.at(f.index), f.node.values.at(f.index)}
-			if entry.Key == nil {
-				entry.Key = []byte{}
-			}
-			return entry, int(f.node.level)
-		}
+	if s.hasEnded() {
+		return Entry{}, -1
 	}
-	return Entry{}, -1
+	f := s.top()
+	entry := Entry{f.node.keys.at(f.index), f.node.values.at(f.index)}
+	if entry.Key == nil {
+		entry.Key = []byte{}
+	}
+	return entry, int(f.node.level)
 }
+
+// hasEnded also leaves the nodes that have, so that the top is then at the head.
+func (s *side) hasEnded() bool {
+	for len(s.path) > 0 && !s.top().valid() {
+		s.path = s.path[:len(s.path)-1]
+	}
+	return len(s.path) == 0
+}
+
+func (s *side) top() *frame { return &s.path[len(s.path)-1] }
 
 // narrow skips what lies before a range, and ends once a key after it has been seen. A subtree has its last key.
 func (s *side) narrow(within Range) {
@@ -219,7 +238,7 @@ func (s *side) pass(ctx context.Context, count uint64) error {
 
 func (s *side) descend(ctx context.Context) error {
 	f := s.path[len(s.path)-1]
-	n, err := s.source.child(ctx, f.node, f.index)
+	n, err := s.source.wholeChild(ctx, f.node, f.index)
 	if err == nil {
 		s.path[len(s.path)-1].index++
 		s.path = append(s.path, frame{node: n})

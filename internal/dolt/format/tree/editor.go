@@ -133,7 +133,7 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 		}
 		err := r.findStop(reached)
 		if err == nil {
-			e.copyInStep(r)
+			r.index += e.copyRun(r.frame, r.stop)
 		}
 		rightmost := r.rightmost && r.index == n.count-1
 		switch i := r.index; {
@@ -144,7 +144,7 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 			err = e.add(ctx, int(n.level), n.keys.at(i), n.values.at(i), n.under(i))
 		default:
 			r.index++
-			n, err = e.old.Source.child(ctx, n, i)
+			n, err = e.old.Source.wholeChild(ctx, n, i)
 			e.rest = append(e.rest, remainder{frame: frame{node: n}, stop: -1, rightmost: rightmost})
 		}
 		if err != nil {
@@ -154,19 +154,19 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 	return nil
 }
 
-// copyInStep copies a run of entries without testing each for a boundary. That test depends only on the key and on the
-// node's size so far. So if the open node is as full as the old one was here, no entry before the old last ends it.
-func (e *Editor) copyInStep(r *remainder) {
-	n, end := r.node, min(r.stop, r.node.count-1)
-	if r.index >= end || !e.closedBelow(int(n.level)) {
-		return
+// copyRun copies entries from a frame's place on and before stop, until one may end a node. It returns their number.
+// It leaves the last, since that of a whole tree may have to be opened.
+func (e *Editor) copyRun(f frame, stop int) int {
+	stop = min(stop, f.node.count-1)
+	if f.index >= stop || !e.closedBelow(int(f.node.level)) {
+		return 0
 	}
-	o := e.openAt(int(n.level))
-	if o.count != r.index || o.size() != n.keys.start(r.index)+n.values.start(r.index) {
-		return
+	o := e.openAt(int(f.node.level))
+	end := o.runEnd(f.node, f.index, stop)
+	if end > f.index {
+		o.addRun(f.node, f.index, end, e.old.Layout.valueAddrs)
 	}
-	o.addRun(n, r.index, end, e.old.Layout.valueAddrs)
-	r.index = end
+	return end - f.index
 }
 
 func (r *remainder) findStop(reached Predicate) error {

@@ -26,8 +26,9 @@ type Node struct {
 
 // items are byte strings back to back, with offsets, or all of one width, or both.
 type items struct {
-	data, offsets []byte
-	width         int
+	data    []byte
+	offsets chunk.Offsets
+	width   int
 }
 
 func (it *items) at(i int) []byte {
@@ -43,29 +44,16 @@ func (it *items) holds(n int) bool {
 	if it.offsets == nil {
 		return len(it.data) == n*it.width
 	}
-	var previous uint16
-	for b := it.offsets; len(b) >= 2; b = b[2:] {
-		offset := binary.LittleEndian.Uint16(b)
-		if offset < previous {
-			return false
-		}
-		previous = offset
-	}
-	return len(it.offsets) == 2*(n+1) && int(previous) == len(it.data)
+	return len(it.offsets) == 2*(n+1) && it.offsets.At(n) == len(it.data) && (it.noteWidth(n) || it.offsets.Rise())
 }
 
 // noteWidth lets at do without the offsets, which are in another part of memory, if the n items are equally long.
-func (it *items) noteWidth(n int) {
-	if it.offsets == nil || n == 0 || len(it.data)%n != 0 {
-		return
+func (it *items) noteWidth(n int) bool {
+	if n == 0 || !it.offsets.AreEvery(len(it.data)/n) {
+		return false
 	}
-	width := len(it.data) / n
-	for i := range n {
-		if int(binary.LittleEndian.Uint16(it.offsets[2*i:])) != i*width {
-			return
-		}
-	}
-	it.width = width
+	it.width = len(it.data) / n
+	return true
 }
 
 // ParseNode checks a TUPM, ADRM or CMCL message, and keeps data.
@@ -98,8 +86,6 @@ func (n *Node) parse(data []byte) error {
 		raw.Level > 0 && !n.readCounts(raw.Counts) {
 		return fmt.Errorf("%w: the parts of a %s node disagree", serial.ErrMalformed, raw.Kind)
 	}
-	n.keys.noteWidth(n.count)
-	n.values.noteWidth(n.count)
 	return nil
 }
 

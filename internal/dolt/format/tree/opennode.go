@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Sizes of a node's keys and values together. They are Dolt's, and decide every address.
@@ -79,7 +80,7 @@ func (o *openNode) add(key, value []byte, under uint64, addrs []int) bool {
 	raw.Total += under
 	o.count++
 	o.lastKey, o.lastUnder = raw.Keys[len(raw.Keys)-len(key):], under
-	return o.crossesBoundary(before) && (raw.Level == 0 || o.count > 1)
+	return o.isBoundary(key, before, o.size()) && (raw.Level == 0 || o.count > 1)
 }
 
 // addRun takes the entries of n from first up to end, none of which ends the node. valueAddrs may be nil.
@@ -133,21 +134,41 @@ func (it *items) appendRun(dst []byte, first, end int) []byte {
 }
 
 // appendEnds adds the offsets at which the items from first up to end would end, if the first began at base.
-func (it *items) appendEnds(dst []byte, base, first, end int) []byte {
-	dst, base = slices.Grow(dst, max(len(it.offsets), 2*(end-first+2))), base-it.start(first)
+func (it *items) appendEnds(dst chunk.Offsets, base, first, end int) []byte {
+	if base -= it.start(first); it.offsets != nil {
+		dst.AddShifted(it.offsets[2*first+2:2*end+2], base)
+		return dst
+	}
 	for i := first; i < end; i++ {
-		dst = binary.LittleEndian.AppendUint16(dst, uint16(base+it.start(i+1)))
+		dst.Add(base + it.start(i+1))
 	}
 	return dst
 }
 
-// crossesBoundary draws from the last key's hash, so that sizes of nodes follow a Weibull distribution.
-func (o *openNode) crossesBoundary(sizeBefore int) bool {
+// runEnd returns the first entry of n, from first on and before end, that may end the node if those before it are added.
+// That depends only on its key and on the node's size so far. So if the node is as full as n was there, only the last
+// of n may, and no key need be hashed.
+func (o *openNode) runEnd(n *Node, first, end int) int {
 	size := o.size()
+	shift := size - n.keys.start(first) - n.values.start(first)
+	if shift == 0 && o.count == first {
+		return min(end, n.count-1)
+	}
+	for i := first; i < end; i++ {
+		before := size
+		if size = shift + n.keys.start(i+1) + n.values.start(i+1); o.isBoundary(n.keys.at(i), before, size) {
+			return i
+		}
+	}
+	return end
+}
+
+// isBoundary draws from a key's hash, so that sizes of nodes follow a Weibull distribution.
+func (o *openNode) isBoundary(key []byte, sizeBefore, size int) bool {
 	if size < minNodeSize || size > maxNodeSize {
 		return size > maxNodeSize
 	}
-	return endsAt(uint32(xxh3.HashSeed(o.lastKey, o.salt)), sizeBefore, size)
+	return endsAt(uint32(xxh3.HashSeed(key, o.salt)), sizeBefore, size)
 }
 
 // endsAt reports whether a node ends with the entry that has this hash and takes it from one size to the other.

@@ -2,9 +2,20 @@ package tree
 
 import (
 	"context"
+	"math"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
+
+// PartsFor returns how many parts make some edits quickest. The parts share the edits, and then one core joins them.
+func PartsFor(edits int) int {
+	const editsPerSeam = 8 // take about as long
+	if parts := int(math.Sqrt(float64(edits / editsPerSeam))); parts > 1 {
+		return min(parts, parallel.BulkWays())
+	}
+	return 1
+}
 
 // Splice makes one tree of several that have the same layout: the entries of parts[0] that lie before seams[0], those
 // of parts[1] from there to seams[1], and so on. It writes only the nodes around the seams, which must rise.

@@ -118,20 +118,13 @@ func (t Tree) Get(ctx context.Context, key []byte) (value []byte, found bool, er
 
 // Find is Get that also returns the key as stored, which under a collation may differ from the one asked for.
 func (t Tree) Find(ctx context.Context, key []byte) (stored, value []byte, found bool, err error) {
-	g := guesser{number: t.Layout.number}
-	if g.number != nil {
-		g.goal = g.number(key)
-	}
+	g := t.Layout.guesserFor(key)
 	for n := t.Root; ; {
-		i, err := g.search(n, func(k []byte) (bool, error) {
-			order, err := t.Layout.compare(ctx, k, key)
-			found = found || order == 0 && n.level == 0
-			return order >= 0, err
-		})
+		i, isEqual, err := t.Layout.locate(ctx, &g, n, key)
 		switch {
-		case err != nil || i == n.count || n.level == 0 && !found:
+		case err != nil || i == n.count || n.level == 0 && !isEqual:
 			return nil, nil, false, err
-		case found:
+		case n.level == 0:
 			return n.keys.at(i), n.values.at(i), true, nil
 		}
 		if n, err = t.searchChild(ctx, n, i); err != nil {
@@ -140,12 +133,38 @@ func (t Tree) Find(ctx context.Context, key []byte) (stored, value []byte, found
 	}
 }
 
+func (l *Layout) guesserFor(key []byte) guesser {
+	if l.number == nil {
+		return guesser{}
+	}
+	return guesser{number: l.number, goal: l.number(key)}
+}
+
+// locate gives the first entry of a node that is not less than key.
+func (l *Layout) locate(ctx context.Context, g *guesser, n *Node, key []byte) (i int, isEqual bool, err error) {
+	i, err = g.search(n, func(k []byte) (bool, error) {
+		order, err := l.compare(ctx, k, key)
+		isEqual = isEqual || order == 0
+		return order >= 0, err
+	})
+	return i, isEqual, err
+}
+
 // Addr returns the address under name in a tree of Addresses, or zero.
 func (t Tree) Addr(ctx context.Context, name string) (chunk.Addr, error) {
 	var addr chunk.Addr
 	value, _, err := t.Get(ctx, []byte(name))
 	copy(addr[:], value)
 	return addr, err
+}
+
+// wholeChild is child for a caller that will go through all of it.
+func (s Source) wholeChild(ctx context.Context, parent *Node, i int) (*Node, error) {
+	n, err := s.child(ctx, parent, i)
+	if err == nil {
+		chunk.Touch(n.data)
+	}
+	return n, err
 }
 
 // child loads the node under entry i. Since levels fall by one and counts add up, no walk can loop or lose its place.
@@ -158,8 +177,12 @@ func (s Source) child(ctx context.Context, parent *Node, i int) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.kind != parent.kind || n.level != parent.level-1 || n.before(n.count) != parent.under(i) {
+	if !n.fitsUnder(parent, i) {
 		return nil, fmt.Errorf("%w: node %s does not fit its parent", serial.ErrMalformed, addr)
 	}
 	return n, nil
+}
+
+func (n *Node) fitsUnder(parent *Node, i int) bool {
+	return n.kind == parent.kind && n.level == parent.level-1 && n.before(n.count) == parent.under(i)
 }

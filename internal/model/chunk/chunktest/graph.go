@@ -56,6 +56,14 @@ func (g *Graph) Tree(shape Shape) Commit {
 	return commit
 }
 
+// Over makes a commit with no parent over a tree that the graph has.
+func (g *Graph) Over(tree chunk.Addr) (commit Commit) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	commit.Root = g.add(&commit, commitPayloadSize, tree)
+	return commit
+}
+
 // Edit makes a child of parent, a root of this graph, in which one random leaf and the path to it are new.
 func (g *Graph) Edit(parent chunk.Addr) Commit { return g.edit(parent, parent) }
 

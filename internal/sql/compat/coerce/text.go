@@ -53,6 +53,9 @@ func Text(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 		return momentText(ctx, withShownDigits(v, typ), typ)
 	case types.Timespan:
 		return string(AppendTime(nil, v, typ)), nil
+	case *jsondoc.Stored:
+		text, err := v.AppendText(nil)
+		return string(text), err
 	case sql.JSONWrapper:
 		document, err := v.ToInterface(ctx)
 		return string(jsondoc.Append(nil, document)), err

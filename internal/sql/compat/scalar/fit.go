@@ -32,6 +32,13 @@ type Destination struct {
 // Beside an error it gives the nearest value that the column holds, which is what IGNORE stores, or nil if not even
 // IGNORE excuses the error.
 func (d Destination) Fit(ctx *sql.Context, value any, from sql.Type) (any, error) {
+	if stored := d.fitPlainly(value, from); stored != nil {
+		return stored, nil
+	}
+	return d.fitByRules(ctx, value, from)
+}
+
+func (d Destination) fitByRules(ctx *sql.Context, value any, from sql.Type) (any, error) {
 	value, err := sql.UnwrapAny(ctx, value)
 	if value == nil || err != nil {
 		return nil, err

@@ -82,46 +82,60 @@ func (b *batch) sort() {
 	if !b.unsorted {
 		return
 	}
-	shared := b.sharedPrefix()
-	for i, e := range b.entries {
-		b.entries[i].head = headOf(b.sortKey(e)[shared:])
+	var spare []entry
+	if len(b.entries) >= worthRadixSort {
+		spare = make([]entry, len(b.entries))
 	}
-	byKey := func(x, y entry) int {
-		if x.head != y.head {
-			return cmp.Compare(x.head, y.head)
-		}
-		return bytes.Compare(b.sortKey(x), b.sortKey(y))
-	}
-	byKeyNewestFirst := func(x, y entry) int {
-		if order := byKey(x, y); order != 0 {
-			return order
-		}
-		return cmp.Compare(y.at, x.at)
-	}
-	if len(b.entries) < worthRadixSort {
-		slices.SortFunc(b.entries, byKeyNewestFirst)
-	} else {
-		b.entries = sortByHead(b.entries)
-		for first, end := 0, 1; first < len(b.entries); first, end = end, end+1 {
-			for end < len(b.entries) && b.entries[end].head == b.entries[first].head {
-				end++
-			}
-			slices.SortFunc(b.entries[first:end], byKeyNewestFirst)
-		}
-	}
-	b.entries = slices.CompactFunc(b.entries, func(x, y entry) bool { return byKey(x, y) == 0 })
+	b.sortSome(b.entries, spare, 0)
+	b.entries = slices.CompactFunc(b.entries, func(x, y entry) bool { return b.compare(x, y) == 0 })
 	b.unsorted, b.scattered = false, true
 }
 
-const worthRadixSort = 512
+const (
+	worthRadixSort = 64
+	maxSortDepth   = 8
+)
 
-// sortByHead is a stable radix sort, which skips the bytes that all heads share. It may return other memory.
-func sortByHead(entries []entry) []entry {
+// sortSome orders edits by key, the newest first. Those of one key get the same head.
+func (b *batch) sortSome(entries, spare []entry, depth int) {
+	shared := b.sharedPrefix(entries)
+	for i, e := range entries {
+		entries[i].head = headOf(b.sortKey(e)[shared:])
+	}
+	if len(entries) < worthRadixSort || depth == maxSortDepth {
+		slices.SortFunc(entries, func(x, y entry) int {
+			if order := b.compare(x, y); order != 0 {
+				return order
+			}
+			return cmp.Compare(y.at, x.at)
+		})
+		return
+	}
+	sortByHead(entries, spare[:len(entries)])
+	for first, end := 0, 1; first < len(entries); first, end = end, end+1 {
+		for end < len(entries) && entries[end].head == entries[first].head {
+			end++
+		}
+		if end > first+1 {
+			b.sortSome(entries[first:end], spare, depth+1)
+		}
+	}
+}
+
+func (b *batch) compare(x, y entry) int {
+	if x.head != y.head {
+		return cmp.Compare(x.head, y.head)
+	}
+	return bytes.Compare(b.sortKey(x), b.sortKey(y))
+}
+
+// sortByHead is a stable radix sort, which skips the bytes that all heads share.
+func sortByHead(all, spare []entry) {
+	entries, sorted := all, spare
 	var differing uint64
 	for _, e := range entries {
 		differing |= e.head ^ entries[0].head
 	}
-	sorted := make([]entry, len(entries))
 	for shift := 0; shift < 64; shift += 8 {
 		if byte(differing>>shift) == 0 {
 			continue
@@ -141,7 +155,9 @@ func sortByHead(entries []entry) []entry {
 		}
 		entries, sorted = sorted, entries
 	}
-	return entries
+	if &entries[0] != &all[0] {
+		copy(all, entries)
+	}
 }
 
 // headOf orders as the first eight bytes of a sort key do.
@@ -154,9 +170,9 @@ func headOf(sortKey []byte) uint64 {
 	return binary.BigEndian.Uint64(head[:])
 }
 
-func (b *batch) sharedPrefix() int {
-	prefix := b.sortKey(b.entries[0])
-	for _, e := range b.entries {
+func (b *batch) sharedPrefix(entries []entry) int {
+	prefix := b.sortKey(entries[0])
+	for _, e := range entries {
 		for !bytes.HasPrefix(b.sortKey(e), prefix) {
 			prefix = prefix[:len(prefix)-1]
 		}
@@ -171,6 +187,9 @@ func (b *batch) search(sortKey []byte) int {
 
 // find looks in a sorted batch for the edit that decides whether a key with this prefix exists: a put, if there is one.
 func (b *batch) find(prefix []byte) (edit tree.Edit, found bool) {
+	if b.endsBefore(prefix) {
+		return tree.Edit{}, false
+	}
 	for _, e := range b.entries[b.search(prefix):] {
 		if !bytes.HasPrefix(b.sortKey(e), prefix) {
 			break

@@ -6,6 +6,7 @@ package edits
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -21,6 +22,8 @@ type Storage struct {
 	Out chunk.ReadWriter
 	// Files takes the edits that outgrow memory.
 	Files *Files
+	// Written counts the bytes of the edits and the blobs that have gone to Out. It is set together with that.
+	Written *atomic.Int64
 }
 
 // ReadBlob implements layout.Blobs.
@@ -30,6 +33,7 @@ func (s *Storage) ReadBlob(ctx context.Context, addr chunk.Addr) ([]byte, error)
 
 // WriteBlob implements layout.Blobs.
 func (s *Storage) WriteBlob(ctx context.Context, content []byte) (chunk.Addr, error) {
+	s.Written.Add(int64(len(content)))
 	return tree.WriteBlob(ctx, s.Out, content)
 }
 
@@ -73,6 +77,9 @@ func (m Map) StoredRoot() []byte {
 // Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
 func (m Map) Pending() int { return m.memory() }
 
+// Edits counts the pending ones, with any that later ones override.
+func (m Map) Edits() int { return m.count() }
+
 // Tree opens the tree, which lacks any pending edits. Only a scan may use it as it is: see Sorted.
 func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
 	if m.root != nil {
@@ -103,6 +110,7 @@ func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) 
 	if err != nil {
 		return Map{}, err
 	}
+	storage.Written.Add(m.size())
 	return m.settleOn(ctx, storage, old)
 }
 
@@ -111,12 +119,11 @@ const mostCachedBytes = 8 << 20
 
 // settleOn cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
 func (m Map) settleOn(ctx context.Context, storage *Storage, old tree.Tree) (Map, error) {
-	const worthAPart = 128
 	err := old.MakeEditable(ctx, storage.Out)
 	if err != nil {
 		return Map{}, err
 	}
-	bounds := m.cut(min(m.count()/worthAPart, parallel.BulkWays()))
+	bounds := m.cut(tree.PartsFor(m.count()))
 	parts, seams := make([]tree.Tree, len(bounds)-1), make([][]byte, len(bounds)-1)
 	err = parallel.EachInBulk(len(parts), func(i int) (err error) {
 		editor := old.Edit(storage.Out)

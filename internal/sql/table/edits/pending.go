@@ -38,6 +38,15 @@ func (p pending) unspilled() (size int) {
 	return size
 }
 
+// size is that of all runs, wherever they are.
+func (p pending) size() int64 {
+	size := int64(p.unspilled())
+	for _, run := range p.spilled {
+		size += run.file.size
+	}
+	return size
+}
+
 func (p pending) memory() int {
 	size := p.unspilled()
 	for _, run := range p.spilled {

@@ -22,7 +22,7 @@ type Writer struct {
 	// way out of memory; otherwise leaving is nil.
 	base            Map
 	leaving, recent *hashedBatch
-	room            int
+	room, expected  int
 	moving          chan moved
 	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
 	inherited []*spilledRun
@@ -38,8 +38,9 @@ type Writer struct {
 	seen         valuesSeen
 
 	// found is the row that was last found in a tree, whose root is foundIn. One change asks for its row several times.
-	found   layout.Row
-	foundIn *tree.Node
+	found    layout.Row
+	foundIn  *tree.Node
+	foreseen Sighting
 
 	sortKey []byte
 }
@@ -85,6 +86,9 @@ func (w *Writer) Delete(ctx context.Context, key tuple.Tuple) error {
 
 func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 	w.sortKey = w.index.Order.AppendSortKey(w.sortKey[:0], edit.Key)
+	if w.expected > 0 {
+		w.makeRoom(len(w.sortKey) + len(edit.Key) + len(edit.Value))
+	}
 	w.recent.add(w.sortKey, edit)
 	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
 		w.highest = append(w.highest[:0], w.sortKey...)
@@ -106,6 +110,17 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 		done <- w.move(ctx, base)
 	}(w.base, w.leaving.batch, w.moving)
 	return nil
+}
+
+// Expect says about how many edits will come, if any does.
+func (w *Writer) Expect(edits int) { w.expected = edits }
+
+// makeRoom takes the size of the first expected edit for that of the others.
+func (w *Writer) makeRoom(size int) {
+	const mostBytes, slack = 1 << 20, 4
+	count := min(w.expected, mostBytes/size)
+	w.expected = 0
+	w.recent.data, w.recent.entries = withRoom(w.recent.data, count*(size+slack)), withRoom(w.recent.entries, count)
 }
 
 // move takes the edits out of memory. It reads only what never changes in the Writer.
@@ -156,6 +171,9 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	}
 	if found {
 		return rowAfter(edit), nil
+	}
+	if w.foreseen.answers(&w.base, key) {
+		return w.foreseen.Row, nil
 	}
 	if edit, found, err := w.base.find(w.sortKey); found || err != nil {
 		return rowAfter(edit), err
@@ -278,6 +296,9 @@ func (w *Writer) findHighest(ctx context.Context) error {
 	w.highest = slices.Clone(slices.MaxFunc(candidates, bytes.Compare))
 	return nil
 }
+
+// Unsorted counts the edits that Finish will have to sort and merge.
+func (w *Writer) Unsorted() int { return len(w.recent.entries) }
 
 // Finish returns the new map, with less than the limit of its edits in memory.
 func (w *Writer) Finish() (Map, error) {

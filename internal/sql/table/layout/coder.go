@@ -194,12 +194,21 @@ func (c *Coder) finishKey(reuse tuple.Tuple) (tuple.Tuple, error) {
 func errTooLarge(size int) error { return analyzererrors.ErrInvalidRowLength.New(tuple.MaxSize, size) }
 
 // DecodeStored gives a row's values, with NULL for the virtual ones.
-func (c *Coder) DecodeStored(ctx *sql.Context, row Row) (values sql.Row, err error) {
+func (c *Coder) DecodeStored(ctx *sql.Context, row Row) (sql.Row, error) {
+	return c.DecodeExcept(ctx, row, nil)
+}
+
+// DecodeExcept is DecodeStored with NULL for some more columns.
+func (c *Coder) DecodeExcept(ctx *sql.Context, row Row, unread []int) (values sql.Row, err error) {
 	if err := row.Check(); err != nil {
 		return nil, err
 	}
 	values = make(sql.Row, len(c.layout.Columns))
-	for i, column := range c.layout.Columns {
+	for i := range c.layout.Columns {
+		if slices.Contains(unread, i) {
+			continue
+		}
+		column := &c.layout.Columns[i]
 		if values[i], err = column.Codec.Decode(ctx, c.blobs, row.At(column.Place)); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,130 @@
+package parallel
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func withCrew(t testing.TB) {
+	UseCrew()
+	t.Cleanup(func() { crew.Store(nil) })
+}
+
+func TestACrewMakesEachCallOnce(t *testing.T) {
+	withCrew(t)
+	var callers sync.WaitGroup
+	for range 4 {
+		callers.Go(func() {
+			for round := range 500 {
+				var calls [6][6]int
+				assert.NoError(t, EachInBulk(len(calls), func(i int) error {
+					return Each(len(calls[i]), func(j int) error { calls[i][j]++; return nil })
+				}))
+				for _, row := range calls {
+					assert.Equal(t, [...]int{1, 1, 1, 1, 1, 1}, row)
+				}
+				if round%100 == 0 {
+					runtime.GC() // which must not wait for those who sleep
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestWorkOfACrewMayBlockAndHasAllCores(t *testing.T) {
+	withCrew(t)
+	allowed := affinity(mainThread)
+	for range 100 {
+		var begun, ended sync.WaitGroup
+		var confined atomic.Bool
+		count := allowed.Count() + 2
+		begun.Add(count)
+		ended.Add(count)
+		for range count {
+			Go(func() {
+				defer ended.Done()
+				confined.CompareAndSwap(false, affinity(unix.Gettid()) != allowed)
+				begun.Done()
+				begun.Wait()
+			})
+		}
+		ended.Wait()
+		require.False(t, confined.Load())
+	}
+}
+
+func TestAThreadTakesUpTheCoresThatItsProcessIsGivenWhileItSleeps(t *testing.T) {
+	cores, all := allowedCores(), affinity(mainThread)
+	if len(cores) < 2 {
+		t.Skip("it needs two cores")
+	}
+	var fewer unix.CPUSet
+	fewer.Set(cores[1])
+	var others sync.WaitGroup
+	var try func()
+	try = func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		if unix.Gettid() == mainThread {
+			others.Go(try)
+			others.Wait()
+			return
+		}
+		for i, given := range []unix.CPUSet{fewer, all} {
+			free := confineTo(cores[i])
+			assert.Equal(t, cores[i], presentCore())
+			assert.NoError(t, unix.SchedSetaffinity(mainThread, &given))
+			free()
+			assert.Equal(t, given, affinity(unix.Gettid()))
+		}
+	}
+	try()
+}
+
+func TestEachCallGetsACoreHoweverSoonTheFirstHelpersBegin(t *testing.T) {
+	const calls = 12
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(64))
+	withCrew(t)
+	for range 200 {
+		var begun atomic.Int32
+		all := make(chan struct{})
+		require.NoError(t, EachInBulk(calls, func(int) error {
+			if begun.Add(1) == calls {
+				close(all)
+			} else if !AwaitFor(t.Context(), all, 10*time.Second) {
+				return errors.New("a call had to wait for another")
+			}
+			return nil
+		}))
+	}
+}
+
+// BenchmarkBurst times about 10 ms of work that begins on idle cores.
+func BenchmarkBurst(b *testing.B) {
+	burst := func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			time.Sleep(10 * time.Millisecond)
+			b.StartTimer()
+			_ = EachInBulk(100, func(i int) error {
+				for range 80_000 {
+					i = i*i + 1
+				}
+				runtime.KeepAlive(i)
+				return nil
+			})
+		}
+	}
+	b.Run("goroutines", burst)
+	withCrew(b)
+	b.Run("crew", burst)
+}

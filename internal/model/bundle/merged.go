@@ -1,0 +1,64 @@
+package bundle
+
+import (
+	"context"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
+)
+
+// A merge has no rows that one of its parents lacks. Its proposal expects the merged ref to stay where it is, so a node
+// that is up to date has all which that reaches. Each chunk of a merge therefore has sources on both sides.
+
+// addMergedParents gives each root that is such a merge its second source.
+func (c Commit) addMergedParents(ctx context.Context, roots []item) {
+	kept := map[chunk.Addr]bool{}
+	for _, u := range c.Updates {
+		if u.Target == u.Expect.Target {
+			kept[u.Target] = true
+		}
+	}
+	for i := 0; i < len(roots) && len(kept) > 0; i++ {
+		root := &roots[i]
+		if kept[root.Addr] {
+			continue
+		}
+		data, _ := c.Fresh.Get(ctx, root.Addr) // the walk meets any error again
+		if parents := c.Format.Parents(data); len(parents) > 1 && kept[parents[1]] {
+			root.Sources = append(root.Sources, patch.Source{Chunk: chunk.Chunk{Addr: parents[1]}, IsMerged: true})
+		}
+	}
+}
+
+// isMerged reports whether an item has sources on the second side.
+func isMerged(it item) bool { return patch.FirstMerged(it.Sources) < len(it.Sources) }
+
+// joinSides takes the children of a chunk that are new to each side, and keeps those that are new to both.
+func joinSides(own, merged []item) []item {
+	sources := make(map[chunk.Addr][]patch.Source, len(merged))
+	for _, it := range merged {
+		sources[it.Addr] = it.Sources
+	}
+	joined := own[:0]
+	for _, it := range own {
+		more, isNew := sources[it.Addr]
+		if !isNew {
+			continue
+		}
+		it.Sources = keepEnds(it.Sources, max(patch.MaxSources/2, patch.MaxSources-len(more)))
+		for _, source := range keepEnds(more, patch.MaxSources-len(it.Sources)) {
+			source.IsMerged = true
+			it.Sources = append(it.Sources, source)
+		}
+		joined = append(joined, it)
+	}
+	return joined
+}
+
+func keepEnds(sources []patch.Source, most int) []patch.Source {
+	if len(sources) <= most {
+		return sources
+	}
+	return slices.Delete(sources, most/2, most/2+len(sources)-most)
+}

@@ -1,0 +1,90 @@
+package patch_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/patch"
+)
+
+type countingFormat struct {
+	chunk.Format
+	hashed atomic.Int64
+}
+
+func (f *countingFormat) HashAll(chunks []chunk.Chunk) {
+	f.hashed.Add(int64(len(chunks)))
+	f.Format.HashAll(chunks)
+}
+
+// scatter gives some rows the same value out of line, so one new chunk has many parents.
+func scatter(t testing.TB, count, edited int) change {
+	random, o, edits := rand.New(rand.NewPCG(4, 1)), newOrigin(t, rows(count)), map[string]string{}
+	for i := range edited {
+		edits[key(random.IntN(2*count))] = []string{"a new value", "", o.outOfLine(t, "shared")}[i%3]
+	}
+	return o.edit(t, edits)
+}
+
+func TestAReaderOfAnOpeningMakesLittleBesideItsPath(t *testing.T) {
+	c, counting := scatter(t, 100_000, 1500), &countingFormat{Format: format}
+	old, packed := c.before(t), c.pack(t)
+	opening, err := bundle.Open(counting, old, packed)
+	require.NoError(t, err)
+	descend := func() {
+		var node chunk.Node
+		for addr := c.to; old[addr] == nil; {
+			data := opening.Get(addr)
+			children, _ := format.Children(nil, data)
+			if !assert.Equal(t, c.all[addr], data) || !format.OpenNode(&node, data) || node.Level == 0 {
+				return
+			}
+			addr = children[rand.IntN(len(children))]
+		}
+	}
+	descend()
+	onePath := counting.hashed.Load()
+
+	var readers sync.WaitGroup
+	for range 50 {
+		readers.Go(descend)
+	}
+	readers.Go(func() { opening.Help(func() {}) })
+	made, err := opening.Finish()
+	readers.Wait()
+	require.NoError(t, err)
+	atOnce, err := bundle.Unpack(t.Context(), format, old, packed)
+	require.NoError(t, err)
+	require.Equal(t, patch.Result{Chunks: atOnce.Chunks, Edits: atOnce.Edits}, made)
+	require.EqualValues(t, len(made.Chunks), counting.hashed.Load(), "each is made once")
+	require.Less(t, 5*onePath, counting.hashed.Load())
+}
+
+func FuzzOpen(f *testing.F) {
+	c := scatter(f, 20_000, 100)
+	r := codec.NewReader(c.pack(f)[2:])
+	made, _, signposts := r.Bytes(), r.Byte(), r.Bytes()
+	f.Add(made, signposts)
+	f.Add(made, []byte{})
+	f.Fuzz(func(t *testing.T, data, signposts []byte) {
+		opening, err := patch.Open(format, c.all, data, signposts)
+		if err != nil {
+			return
+		}
+		for _, want := range c.made {
+			if got := opening.Get(want.Addr); got != nil {
+				require.Equal(t, want.Data, got)
+			}
+		}
+		made, _ := opening.Finish()
+		verified(t, c.all, bundle.Contents{Chunks: made.Chunks, Edits: made.Edits})
+	})
+}

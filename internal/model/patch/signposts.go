@@ -1,0 +1,97 @@
+package patch
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+)
+
+// A chunk cannot be made without the addresses of its new children, so to read one row of a commit a node would have to
+// make all of it. A signpost gives the address of an item, so that its parent can be made without it:
+//
+//	signposts  nothing  |  bytes-of-all-chunks (count-of-items-passed-over address(20))...
+
+const (
+	// An item that needs over mostNeeded others gets signposts for its heaviest children.
+	mostNeeded = 32
+	// A signpost takes as long on a link of 100 Mbit/s as a sixth of a chunk takes to make. But it has the bytes of four
+	// edits, so it must stand for leastSpared items.
+	leastSpared = 2
+	// An item that stands for alwaysSpared gets one in any case.
+	alwaysSpared = 16
+	// A few chunks of up to mostUndeclared need no word of their size.
+	mostUndeclared = 256 << 10
+)
+
+// signposts returns those for the plan's chunks. A patch of few and small ones has none.
+func (p *plan) signposts(chunks []chunk.Chunk) (signposts []byte) {
+	size := 0
+	for _, c := range chunks {
+		size += len(c.Data)
+	}
+	if len(chunks) <= mostNeeded && size <= mostUndeclared {
+		return nil
+	}
+	signposts = binary.AppendUvarint(nil, uint64(size))
+	next := 0
+	for i, chosen := range p.chooseSignposts() {
+		if chosen {
+			signposts = append(binary.AppendUvarint(signposts, uint64(i-next)), chunks[i].Addr[:]...)
+			next = i + 1
+		}
+	}
+	return signposts
+}
+
+// DeclaredSize is what signposts say that the chunks of their patch take.
+func DeclaredSize(signposts []byte) int {
+	return int(min(codec.NewReader(signposts).Uvarint(), MaxSize))
+}
+
+func (p *plan) chooseSignposts() []bool {
+	// An item with two parents always has one, so that each item is made for one parent at most.
+	chosen, parents := make([]bool, len(p.items)), make([]int32, len(p.items))
+	for i := range p.items {
+		for _, link := range p.items[i].links {
+			chosen[link] = chosen[link] || parents[link] != 0 && parents[link] != int32(i+1)
+			parents[link] = int32(i + 1)
+		}
+	}
+	// weights[i] counts the items that are made for the sake of item i, with itself.
+	weights := make([]int, len(p.items))
+	var children []int32
+	for i := len(p.items) - 1; i >= 0; i-- {
+		children, weights[i] = children[:0], 1
+		for _, link := range p.items[i].links {
+			if chosen[link] = chosen[link] || weights[link] >= alwaysSpared; !chosen[link] {
+				children, weights[i] = append(children, link), weights[i]+weights[link]
+			}
+		}
+		if weights[i] > mostNeeded {
+			slices.SortStableFunc(children, func(a, b int32) int { return weights[b] - weights[a] })
+		}
+		for n := 0; n < len(children) && weights[i] > mostNeeded && weights[children[n]] >= leastSpared; n++ {
+			chosen[children[n]], weights[i] = true, weights[i]-weights[children[n]]
+		}
+	}
+	return chosen
+}
+
+// readSignposts sets the addresses of the chunks that have one.
+func readSignposts(signposts []byte, chunks []chunk.Chunk) error {
+	r := codec.NewReader(signposts)
+	if r.More() {
+		r.Uvarint()
+	}
+	for r.More() {
+		passed := r.Uvarint()
+		if passed >= uint64(len(chunks)) {
+			return codec.ErrMalformed
+		}
+		r.Fill(chunks[passed].Addr[:])
+		chunks = chunks[passed+1:]
+	}
+	return r.Close()
+}

@@ -1,0 +1,197 @@
+package table
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/literals"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+const (
+	// worthSketching is the number of rows from which it pays to wake another core.
+	worthSketching = 2 * literals.PartSize
+	// partsAhead bounds the sketches that wait for their turn.
+	partsAhead = 256
+)
+
+// sketching hands the rows of a long statement to sketchers in parts, and gives it their sketches in order.
+// Nothing in it changes while they work.
+type sketching struct {
+	ctx     *sql.Context
+	session statementSession
+	write   *literals.Write
+	catalog sql.Catalog
+	name    string
+	layout  *layout.Layout
+	// storage and rows are as the statement found them.
+	storage *edits.Storage
+	rows    edits.Map
+	// pattern is only ever copied.
+	pattern formulas
+	idle    chan *sketcher
+}
+
+// sketchedPart is the work on some consecutive rows.
+type sketchedPart struct {
+	sketches [literals.PartSize]sketch
+	// rest are the last rows of an INSERT's part, whose values the statement must read for itself.
+	rest literals.List
+}
+
+var sketchedParts = sync.Pool{New: func() any { return new(sketchedPart) }}
+
+// newSketching returns nil if a statement of so many rows does better without.
+func (r *recipeRun) newSketching(ctx *sql.Context, t *Table, c *coder, count int, assignments []assignment) *sketching {
+	l := r.layout
+	if count < worthSketching || l.Keyless || l.HasVirtual || l.Primary.HasLargeField ||
+		chunk.Cold(t.root.storage.Source.Chunks) != nil {
+		return nil
+	}
+	// Where clocks go back, the rows that a statement has read so far decide whether it may store a time.
+	isTimestamp := func(column layout.Column) bool { return types.IsTimestampType(column.Codec.Type) }
+	if !calendar.ViewOf(ctx).IsUTC() && slices.ContainsFunc(l.Columns, isTimestamp) {
+		return nil
+	}
+	session, isOurs := ctx.Session.(statementSession)
+	table, err := t.current(ctx)
+	if !isOurs || err != nil {
+		return nil
+	}
+	pattern, err := r.formulas(ctx, c, assignments).clone(ctx)
+	if err != nil {
+		return nil
+	}
+	return &sketching{
+		ctx: ctx, session: session, write: r.write, catalog: r.functions.Catalog, name: t.name, layout: l,
+		storage: new(t.root.storage), rows: table.maps[0], pattern: pattern, idle: make(chan *sketcher, parallel.BulkWays()),
+	}
+}
+
+func (r *recipeRun) formulas(ctx *sql.Context, c *coder, assignments []assignment) (f formulas) {
+	const worthCloning = 8 << 10 // bytes of SQL
+	if r.insert == nil && len(assignments) == 0 || !hasRepeatableColumns(r.layout) {
+		return f
+	}
+	if slices.ContainsFunc(r.layout.Columns, func(c layout.Column) bool { return c.Default != "" || c.OnUpdate != "" }) {
+		if f.rules, _ = c.loadRules(ctx); f.rules == nil { // the row that needs them meets the error
+			return f
+		}
+	}
+	if f.hasRules = true; r.write.Repeatable && r.write.SampleSize() <= worthCloning {
+		f.assignments = assignments
+	}
+	return f
+}
+
+func (g *sketching) takeSketcher() (_ *sketcher, err error) {
+	select {
+	case r := <-g.idle:
+		return r, nil
+	default:
+	}
+	r := &sketcher{
+		sketching: g, ctx: new(*g.ctx), session: quietSession{statementSession: g.session},
+		coder: newCoder(g.layout, g.name, noBlobs{}),
+	}
+	r.ctx.Session = &r.session
+	r.constants = g.write.NewReader(r.ctx, &literals.Functions{Catalog: g.catalog})
+	r.formulas, err = g.pattern.clone(r.ctx)
+	r.coder.rules = r.formulas.rules
+	return r, err
+}
+
+// each has prepare called for every part of count rows, on any goroutine, and finish in their order. A part that could
+// not be prepared comes to finish as nil.
+func (g *sketching) each(
+	count int, prepare func(_ *sketcher, first, end int, _ *sketchedPart), finish func(first, end int, _ *sketchedPart) error,
+) error {
+	const size = literals.PartSize
+	for start := 0; start < count; start += partsAhead * size {
+		parts := make([]*sketchedPart, min((count-start+size-1)/size, partsAhead))
+		bounds := func(i int) (first, end int) { return start + i*size, min(start+(i+1)*size, count) }
+		err := parallel.InOrder(len(parts), func(i int) {
+			r, err := g.takeSketcher()
+			if err != nil || turns.Step(r.ctx) != nil {
+				return
+			}
+			part := sketchedParts.Get().(*sketchedPart)
+			first, end := bounds(i)
+			prepare(r, first, end, part)
+			parts[i] = part
+			select {
+			case g.idle <- r:
+			default:
+			}
+		}, func(i int) error {
+			if err := turns.Step(g.ctx); err != nil {
+				return err
+			}
+			first, end := bounds(i)
+			err := finish(first, end, parts[i])
+			if parts[i] != nil {
+				*parts[i] = sketchedPart{}
+				sketchedParts.Put(parts[i])
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// insert is recipeRun.insertList for all of a statement's rows.
+func (g *sketching) insert(r *recipeRun, in *insertion) error {
+	plan := in.insertPlan
+	return g.each(g.write.Rows.Count, func(by *sketcher, first, end int, part *sketchedPart) {
+		part.rest = by.sketchListed(plan, g.write.Part(first), part.sketches[:end-first])
+	}, func(first, end int, part *sketchedPart) error {
+		if part == nil {
+			return r.insertList(g.ctx, in, g.write.Part(first))
+		}
+		for i := range end - first - part.rest.Count {
+			if err := in.addSketched(g.ctx, &part.sketches[i]); err != nil {
+				return err
+			}
+		}
+		return r.insertList(g.ctx, in, part.rest)
+	})
+}
+
+// found visits the rows that a read of whole keys would give, and has an editor follow the sketch of each.
+func (g *sketching) found(sought *Rows, unread []int, e *editor) foundRows {
+	among := func(first, end int) *Rows {
+		some := *sought
+		some.spans = sought.spans[first:end]
+		return &some
+	}
+	return func(visit func(sql.Row) error) error {
+		return g.each(len(sought.spans), func(by *sketcher, first, end int, part *sketchedPart) {
+			by.sketchSought(among(first, end), unread, part.sketches[:end-first])
+		}, func(first, end int, part *sketchedPart) (err error) {
+			if part == nil {
+				return drain(g.ctx, among(first, end), visit)
+			}
+			defer e.follow(nil)
+			for i := first; i < end && err == nil; i++ {
+				d := &part.sketches[i-first]
+				if e.follow(d); d.stored.values != nil {
+					err = visit(d.stored.values)
+				} else {
+					err = drain(g.ctx, among(i, i+1), visit)
+				}
+			}
+			return err
+		})
+	}
+}
