@@ -13,14 +13,18 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// manyLeaves makes a long patch, and 600 kB of chunks, when each leaf is edited.
-var manyLeaves = chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 4000}
+// createManyLeaves makes a branch that gives a long patch, and 600 kB of chunks, when each leaf is edited.
+func (o *origin) createManyLeaves() chunktest.Commit {
+	commit, notice := o.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 4000}), o.notice(1, "main")
+	o.ship(notice, commit)
+	o.set("main", commit.Root, nil, notice.Reference)
+	return commit
+}
 
 // A delete or a force must also wake a fill that waits for room, and stop one that is no longer needed.
 func TestAnEntryThatDropsDataIsNotShownFirst(t *testing.T) {
 	o := newOrigin(t)
-	tree := o.graph.Tree(manyLeaves)
-	o.set("main", tree.Root, tree.Chunks)
+	tree := o.createManyLeaves()
 	relay := o.start("relay", status.Relay, o.address)
 	relay.requireCurrent()
 
@@ -38,8 +42,7 @@ func TestAnEntryThatDropsDataIsNotShownFirst(t *testing.T) {
 func TestARelayThatLongPatchesHaveFilledGoesOnShowingThem(t *testing.T) {
 	o := newOrigin(t)
 	relay, _ := o.startSmall(status.Relay, 2<<20)
-	commit := o.graph.Tree(manyLeaves)
-	o.set("main", commit.Root, commit.Chunks)
+	commit := o.createManyLeaves()
 	relay.requireCurrent()
 	for range 40 {
 		commit = o.graph.Scatter(commit.Root, commit.Root)
