@@ -38,6 +38,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-patch-of-the-tree](a-patch-of-the-tree.md): sending only the entries that leave and enter each node
 - [one-link-for-every-size](one-link-for-every-size.md): shipments against one stream, and the third design that won
 - [siblings-in-a-fixed-tree](siblings-in-a-fixed-tree.md): the shapes in which replicas share a shipment
+- [what-fits-in-a-record](what-fits-in-a-record.md): which commits travel with their entry, and the sizes that lost
+- [the-wires-share-of-the-tail](the-wires-share-of-the-tail.md): the slow samples traced, and the gauge's ceiling
+- [the-slow-record-was-not-the-wire](the-slow-record-was-not-the-wire.md): the event that headed the tail of real edits
 
 ## The primary group
 
@@ -65,6 +68,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [the-parts-of-a-voter](the-parts-of-a-voter.md): how one large type was split, and one service for missing roots
 - [proposing-on-a-premise](proposing-on-a-premise.md): writes without a read barrier
 - [commits-a-second](commits-a-second.md): two tries at the cost of a small commit
+- [small-commits-on-idle-cores](small-commits-on-idle-cores.md): where one row's time goes, and the three limits of the rate
 
 ## Storage
 
@@ -79,6 +83,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [files-that-lose-their-names](files-that-lose-their-names.md): how a node notices that its open files are gone, and why it does not exit
 - [scattered-rows](scattered-rows.md): hashing in lanes, and pairing nodes by their keys
 - [an-index-that-keeps-up](an-index-that-keeps-up.md): merges side by side, filters, and reads that wait for the disk
+- [show-first](show-first.md): entries show before their chunks are made; eager against on demand
+- [upkeep-of-many-chunks](upkeep-of-many-chunks.md): a start, `verify` and collection, up to 30 million chunks
+- [a-crew-for-bursts](a-crew-for-bursts.md): how short bursts of work are shared among cores
 
 ## SQL and Dolt
 
@@ -137,6 +144,11 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [recipes-for-writes](recipes-for-writes.md): planning a write from its first row, once for each shape
 - [landmarks](landmarks.md): how a merge leaps over the commits that it need not read
 - [more-work-in-the-queue](more-work-in-the-queue.md): merges, second runs and changesets in a branch's queue
+- [sketches-on-idle-cores](sketches-on-idle-cores.md): the rows of a long write are worked out ahead, and what imports cost
+- [trees-and-patches-at-the-origin](trees-and-patches-at-the-origin.md): the roofline of the editor and the packer, and what each change gained
+- [merging-by-trees](merging-by-trees.md): merges that take whole subtrees, and patches from both parents
+- [the-serial-path-at-the-origin](the-serial-path-at-the-origin.md): what is left of a big changeset at its origin
+- [edits-first](edits-first.md): what committing the edits before the trees could gain, and why it is left out
 
 ## Running it
 
@@ -176,6 +188,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [sql-checked-from-outside](sql-checked-from-outside.md): other spellings of each mended fault
 - [newcomers-read](newcomers-read.md): faults at the edges, found by reading the tree and following the docs
 - [upgrading-a-loaded-cluster](upgrading-a-loaded-cluster.md): the order of an upgrade, and what happens in another
+- [one-verdict-for-one-commit](one-verdict-for-one-commit.md): a runtime in which a simulated test repeats step for step
+- [porting-the-core](porting-the-core.md): bringing the unreleased speed work onto the mended tree, and the hazards that no conflict showed
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict
 - [leads-transactions-writes-merges](leads-transactions-writes-merges.md): leads on transactions, writes and merges that were no bugs
 - [leads-of-mirrors-and-rights](leads-of-mirrors-and-rights.md): leads about mirrors, pushes and rights that did not repeat

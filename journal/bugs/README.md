@@ -1270,11 +1270,16 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [Two transactions both hold a lock row, if one frees it before the other commits](changed-back-lock-runs-migration-twice.md) |
+| 1 | fixed | [The clean-up of a transaction that clashed at DDL frees another's lock](clashed-migration-frees-others-lock.md) |
 | 1 | fixed | [After a column is moved by add, copy and drop, a merged new row loses its value](copy-to-new-name-loses-value.md) |
+| 1 | fixed | [A dump omits Dolt's stored functions, and some procedures, in silence](dump-omits-dolts-functions.md) |
 | 1 | fixed | [A record of the Raft log whose sync failed is trusted after a restart](failed-sync-is-trusted-after-restart.md) |
 | 1 | fixed | [After 49fb151c has reverted a rebuild and a swap of names, a branch from inside that range has its columns crossed](old-revert-of-rebuild-crosses-inner-branch.md) |
 | 1 | fixed | [A promotion drops a source of the log after 5 s, and goes on without a word](promotion-drops-silent-source.md) |
 | 1 | fixed | [A promotion takes a failed fetch for a commit that nobody has](promotion-takes-silence-for-absence.md) |
+| 1 | fixed | [While no relay answers, a promotion gives up a deleted branch that a running replica has](promotion-without-relays-skips-replicas.md) |
+| 1 | fixed | [A resumed `restore` trusts bytes whose sync failed](resumed-restore-trusts-failed-sync.md) |
 | 1 | fixed | [After the revert of a rebuild that renames a column, a merged new row loses its value](reverted-rebuild-loses-renamed-column.md) |
 | 1 | fixed | [A dropped column's value merges into one that a revert has restored](reverted-swap-crosses-columns.md) |
 | 1 | fixed | [`seed /var/tmp/x` succeeds under systemd, and there is no backup](seed-vanishes-into-private-tmp.md) |
@@ -1283,9 +1288,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [After the squash of a rebuild that renames a column, a merged new row loses its value](squashed-rebuild-loses-renamed-column.md) |
 | 1 | fixed | [The promotion of a node with little room drops the newest deleted commits without a word](tight-promotion-drops-deleted-commits.md) |
 | 1 | fixed | [After two copies through one scratch name, one column's value merges into another](two-copies-cross-columns.md) |
+| 1 | fixed | [Two transactions both hold a value of a unique key](unique-value-held-twice.md) |
 | 1 | fixed | [An edit merges into an unrelated column that took the name of a dropped one](unrelated-column-takes-edit.md) |
 | 2 | fixed | [A client that insists on compression hangs](compression-request-hangs-client.md) |
+| 2 | fixed | [The global read lock is not taken under table locks, and misses a table called dual](global-lock-not-taken-under-table-locks.md) |
 | 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
+| 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |
+| 3 | fixed | [A long transaction fails with "chunk is missing" after a reset and a collection](commit-needs-collected-commit.md) |
 | 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
+| 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
 | 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
 | 3 | fixed | [A pool keeps its connections to a stale replica](pool-stays-on-stale-replica.md) |
+| 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |

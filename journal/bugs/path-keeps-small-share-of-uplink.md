@@ -10,6 +10,7 @@ takes up to 334 ms in place of 255. No more bytes are sent, and nothing is lost.
 
 **Cause.** It was not traced. Probably a path measures too low a capacity, and [nothing pulls unequal shares together](../datagrams-under-the-connections.md).
 
-**Fix.** None was tried.
+**Fix.** None was aimed at it. Since [the gauge has a ceiling](../the-wires-share-of-the-tail.md#the-gauges-ceiling), the first order that showed it passes, and is a plain
+test. That is no cure: 2 of 150 random orders still miss the limit, with 289 and 293 ms.
 
 **Test.** The expected failure `TestPathsThatShareAnUplinkFillItInAnyOrder` in `internal/replication/datagram` has one such order.

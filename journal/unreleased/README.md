@@ -27,7 +27,7 @@ they name are not in the history.
 ## After 49fb151c
 
 More work on speed and features followed `49fb151c`, and two runs of CI failed on it. Its tree is commit `81774e5b`, which is in the history
-without its effect. [Its new pages](81774e5b/) are kept as they were, so their links hold only in that tree. These of its bugs were also in `49fb151c`:
+without its effect. [Its new pages](81774e5b/) are kept as they were, so their links hold only in that tree. [Its core was ported later](../porting-the-core.md), and those pages have moved to the journal. These of its bugs were also in `49fb151c`:
 
 | Grade | Bug | Now |
 |--:|---|---|

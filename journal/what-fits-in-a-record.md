@@ -8,7 +8,7 @@ A commit's chunks travel in its record or as a shipment. [The choice](one-link-f
 1. **A cliff in size.** A shipment is staged whole by every node. That is little work for new rows, but 3,000 scattered ones are over 20 MB of chunks for about 300 kB of patch.
    While a shipment is missing, no entry is [shown first](show-first.md), so it also delays the small changes that it was meant to spare.
 2. **Packing in vain.** New rows of 256 KiB to several megabytes were made into a patch, which was then thrown away. That took 5 to 13 ms, before the first byte could leave.
-3. **A busy branch.** Its later records share each link with the shipment [that they are useless without](no-entry-waits-for-its-shipment.md).
+3. **A busy branch.** Its later records share each link with the shipment [that they are useless without](unreleased/81774e5b/no-entry-waits-for-its-shipment.md).
 
 ## A dense patch may have 1 MiB
 
@@ -54,7 +54,7 @@ forward, open and read it at the same moment. A relay with a capped uplink would
 ## The mix at high rates: missed
 
 The target is twice the limit at 200 a second. Four seeds gave 1.7, 1.9, 2.6 and 3.9 times. During the first and the last, and one other run, the host kept the cores waiting for 34 s.
-At 50 a second two gave 1.2 and 1.54, where the target is 1.5. Three designs have been built against this: [holding entries, waiting at the upstream](no-entry-waits-for-its-shipment.md),
+At 50 a second two gave 1.2 and 1.54, where the target is 1.5. Three designs have been built against this: [holding entries, waiting at the upstream](unreleased/81774e5b/no-entry-waits-for-its-shipment.md),
 and long records. This is the run of 629 ms. The three middle rows are from that entry's model, and the last two are differences.
 
 | | ms |

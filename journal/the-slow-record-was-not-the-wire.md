@@ -53,7 +53,7 @@ Cells are in ms. The stages are medians, so they add up to less than the p99.
 | Real edits; stages of those over 1,000 rows | 98, 104, 103 | 90 | 44 | 17 + 18 | 48 | 13 | 2 to 8 |
 | The same from `COMMIT` | 89, 93, 95 | 65 | 44 | 18 | 48 | 13 | 10 to 16 |
 
-The 17 ms of statements are from [an earlier run](figures-after-showing-first.md). At one real edit a second, three clusters with 50 each had medians of 57 ms, and at worst 94, 102 and 111.
+The 17 ms of statements are from [an earlier run](unreleased/81774e5b/figures-after-showing-first.md). At one real edit a second, three clusters with 50 each had medians of 57 ms, and at worst 94, 102 and 111.
 
 With headers and repair, 100 kB need 49.1 ms of the link and 1 MB 131.4. The seventh biggest edit has about 85 kB, and needs 47.7. So in each row the link is within a
 millisecond of its roofline, and what is missed lies at the two ends. In the second and third rows the p99 of confirming, 11.5 and 40 ms, is twice its median.
