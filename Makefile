@@ -17,7 +17,7 @@ CLUSTERS = $(call packages,./test/faults)
 CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
-.PHONY: build test test-simulated test-timed test-busy test-faults test-clocks race planted soak demo release clean
+.PHONY: build test test-simulated test-timed test-busy test-thresholds test-faults test-clocks race planted soak demo release clean
 .PHONY: lint lint-format lint-vet lint-golangci
 
 build:
@@ -35,6 +35,9 @@ test-timed:
 
 test-busy:
 	@$(REAL) -p $(AT_ONCE) $(BUSY) -- $(ARGS)
+
+test-thresholds:
+	@$(REAL) -low-thresholds -p $(AT_ONCE) $(addprefix ./internal/sql/,table vcs engine server) -- $(ARGS)
 
 test-faults:
 	@$(REAL) $(CLUSTERS) -- $(ARGS)

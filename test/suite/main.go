@@ -14,6 +14,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -35,6 +36,7 @@ var (
 	atOnce    = flag.Int("p", runtime.NumCPU(), "how many processes run at once")
 	timeout   = flag.Duration("timeout", 30*time.Minute, "how long each process may take")
 	verbose   = flag.Bool("v", false, "print what passing tests say too, and the traces")
+	lowered   = flag.Bool("low-thresholds", false, "treat the smallest writes and merges as large ones")
 	buildOnly = flag.Bool("build-only", false, "fill $"+harness.ProgramsVariable+", and run nothing")
 )
 
@@ -74,6 +76,12 @@ func test(ctx context.Context, patterns, args []string) error {
 			return err
 		}
 		defer os.RemoveAll(builder.Dir)
+	}
+	if *lowered {
+		builder.Dir, builder.Overlay = filepath.Join(builder.Dir, "low-thresholds"), harness.Overlay{}
+		if err := builder.Overlay.Apply(root, lowThresholds...); err != nil {
+			return err
+		}
 	}
 	template := harness.Job{Run: *run, Order: cmp.Or(*order, fromSources), Args: args, Timeout: *timeout}
 	jobs, err := plan(builder, kind, template, patterns)

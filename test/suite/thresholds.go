@@ -1,0 +1,11 @@
+package main
+
+import "github.com/relaychain/relaychain/test/harness"
+
+// lowThresholds send the smallest writes and merges down the paths that are meant for large ones. Most tests change a
+// few rows, and would never reach those.
+var lowThresholds = []harness.Edit{
+	{File: "internal/sql/table/rowchanges.go", Old: "const fewDifferences = 16", New: "const fewDifferences = 0"},
+	{File: "internal/sql/table/sketching.go", Old: "worthSketching = 2 * literals.PartSize", New: "worthSketching = 1"},
+	{File: "internal/model/bundle/open.go", Old: "const openableBytes = 512", New: "const openableBytes = 1"},
+}
