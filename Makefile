@@ -24,7 +24,7 @@ build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
 test:
-	@$(MAKE) --no-print-directory -j1 -k test-simulated test-timed test-busy test-faults
+	@$(MAKE) --no-print-directory -j1 -k test-simulated test-timed test-busy test-thresholds test-faults
 
 # Each test in simulated time, of any package, runs here in the order that the sources give, and not in the next three.
 test-simulated:
