@@ -803,3 +803,24 @@ A model-run reading, apart from the authors, judged each change up to 6533e783. 
 
 Another such reading found the lines that `lossy_test.go`, `promotion_test.go`, `available_test.go` and `damage_test.go` have lost since 49fb151c as
 strict, and so too the pause between the two sides of a scripted merge.
+
+## Since 62e3f35c
+
+Model-run readings, each apart from the author of the change, judged these. "Demanded" means that the product's rule changed, and the test asserts the new one exactly.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `merges.txt`, "one side changes the schema"; `TestACopyIsFoundAmongRenamesThatAreStoredAsRoutine` | A value in a lost column, or behind an inexact copy, clashes | Demanded by [the last rule of merges](the-last-rule-of-merges.md). The same rows are still asserted |
+| `TestAColumnThatBothSidesHaveAlikeTakesEdits` | A copy that has only NULLs clashes | It goes beyond that rule, but only adds a clash |
+| Six expected failures of merges | Three are assertions. Three assert the clash, and every row with `--column` | Stricter; demanded |
+| `TestAReadLockTakesNoOtherProgramBack`, `TestUnlockingFailsIfAWorkerHasReadPastTheLock`, `TestAReadLockTakesNoNamesakeOfItsProgramBack`, three scripts of `isolation.txt` | A read past a lock is refused by account, and at once | Demanded. Each new answer is an exact error |
+| `TestKillReturnsOnlyOnceTheConnectionHoldsNothing` | The holder's read is refused | **Weaker at first:** only a comment said that a second view was left. It asserts that again |
+| `TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects` | Replaced | **Weaker at first:** it had lost the late worker of the lock's own program. It has that again |
+| `lockwatch_test.go`; two expected failures of dumps on other nodes | Deleted | The flag and its race are gone. The two asserted only their stand-in, and no test pins those cases now |
+| `TestTheRarestUsesOfDateAndTimeParametersAreMySQLs` | One row is refused | **Weaker at first:** it passed on any error. It demands 1235, and an unchanged table |
+| `TestKindsAreComparedAsInMySQL`, `TestTheRarestSpellingsAreMySQLs`, and five expected failures that lose nothing | They pin the documented answer | Demanded, and exact |
+| Calls of `promote --yes` | They add `--all-named` | Demanded. Each refusal stays. Where an only voter is promoted the flag is not needed, which only `vouching_test.go` shows now |
+| `TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted`, `makeFirstToken` | The wait is gone | Both relays must still be refused, and the storms make their first token under faults |
+| `TestADeleteOnWriteIsToldFromOneByHand` and its neighbours | A doubtful delete is refused | Demanded. They check that the branch stays, and that a second run deletes it |
+| The fake clocks of `primary` and `clocks`; `TestAReadGoesOnAfterEachStallAndEndsIfNothingComes` | New types and signatures | As strict |
+| The 161 tests in simulated time, and the planted bugs that they must catch | They run [in one order](one-verdict-for-one-commit.md) | No assertion, seed or workload changed. A planted bug's process has 30 minutes and not 10, since its seeds share one core. The race detector and `make soak` still run them unordered |

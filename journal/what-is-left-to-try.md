@@ -43,6 +43,8 @@ These come from independent, model-run tests of the fixes.
 - `verify --data` cannot check a backup on a read-only mount. That was seen once.
 - A follower whose only upstream is a full voter holds the floor, so that voter's copy does not fit. Both were still stale after 75 s.
 - In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.
+- After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
+- `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
 - Failed syncs were tried only on ext4 with its journal.
 - `seed s3://` needs about 28 kB/s, since the node waits ten minutes for each part of 16 MiB to be passed on. That was only read.
 - A `COMMIT` pays about 1 µs for each commit that it has outlasted, and about 35 µs if neither its voter nor the leader made that commit. A voter could list their keys while the transaction is open.
