@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
@@ -33,4 +34,27 @@ func TestChunksThatFitInARecordAreNotPackedForEachRoundOfCatchingUp(t *testing.T
 	require.Zero(t, cache.asked.Load())
 	_, err := leader.Submit(t.Context(), move, stage)
 	require.NoError(t, err)
+}
+
+// A big write that has caught up with its branch has a record with a patch and references.
+func TestAWriteLandsWithALongPatchOnTopOfItsShipment(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, _ := r.roles()
+	main := leader.create("main", small)
+	shipped := r.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 20, LeafSize: 4000})
+	staged := leader.stageOf(shipped)
+	require.NoError(t, staged.SendAhead(t.Context(), moveOf(main, shipped.Root)))
+
+	rest := r.graph.Tree(small)
+	top := chunktest.New(nil, shipped.Root, rest.Root)
+	for _, c := range append(rest.Chunks, top) {
+		_, err := staged.Put(t.Context(), c.Data)
+		require.NoError(t, err)
+	}
+	_, err := leader.Submit(t.Context(), moveOf(main, top.Addr), staged)
+	require.NoError(t, err)
+	require.Len(t, staged.(*stage).shipped, 1)
+	main.state.Target = top.Addr
+	r.agree(main)
 }

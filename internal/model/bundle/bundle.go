@@ -24,7 +24,7 @@ const MaxSize = chunk.MaxSize + 4<<20
 // A bundle without items is empty. Otherwise it is version(1) and then any number of:
 //
 //	patched(1) length bytes        bytes is a patch; a bundle has one at most
-//	signposts(1) length bytes      bytes is the signposts of that patch; it comes last
+//	signposts(1) length bytes      bytes is the signposts of that patch, which it follows
 //	whole(1) length bytes          bytes is a chunk.Packed
 //	delta(1) base(20) length bytes bytes is a chunk.Delta; only the logs of earlier releases have these
 //	record(1) length bytes         bytes is a chunk.Packed and its checksum, as a pack has them

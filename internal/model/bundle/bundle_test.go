@@ -99,6 +99,21 @@ func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 	require.Equal(t, []bundle.Reference{{ID: 7, After: 3}}, rest.Shipments)
 }
 
+func TestReferencesMayFollowALongPatch(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 400})
+	edit, shipments := graph.Scatter(tree.Root), []bundle.Reference{{ID: 7, After: 3}, {ID: 8, After: 4}}
+	packed := pack(t, graph, tree.Root, edit)
+	require.True(t, bundle.IsWorthOpening(packed))
+
+	packed = bundle.Refer(packed, shipments...)
+	require.False(t, bundle.IsWorthOpening(packed) || bundle.IsInline(packed))
+	contents, err := bundle.Unpack(t.Context(), format, graph, packed)
+	require.NoError(t, err)
+	require.ElementsMatch(t, edit.Chunks, contents.Chunks)
+	require.Equal(t, shipments, contents.Shipments)
+}
+
 func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
 	graph := chunktest.NewGraph(1)
 	tree := graph.Tree(chunktest.Shape{Depth: 2, Fanout: 60, LeafSize: 500})

@@ -80,7 +80,7 @@ func (u *unpacker) readItem(r *codec.Reader, bundleSize int) error {
 			return nil
 		}
 	case signposts:
-		if r.Bytes(); u.patch != nil && !r.More() { // elsewhere it is a patch with a wrong bit
+		if r.Bytes(); u.patch != nil { // otherwise it is a patch with a wrong bit
 			return nil
 		}
 	case whole:
