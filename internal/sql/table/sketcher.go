@@ -156,10 +156,14 @@ func (r *sketcher) encodeRevision(d *sketch, after sql.Row, changed bool, outcom
 	if !r.passes(outcome) {
 		return
 	}
-	if d.revised.values, d.changed = after, changed; changed {
+	if changed {
 		d.revised.encoded = r.keep(r.coder.EncodeRevised(r.ctx, d.stored.encoded, d.stored.values, after, r.scratch))
+		if !d.revised.encoded.Exists() { // the values may be of any size
+			return
+		}
 		r.index(&d.revised)
 	}
+	d.revised.values, d.changed = after, changed
 }
 
 // keep takes a row that was encoded into scratch. It gives the zero Row if that failed.
