@@ -61,6 +61,16 @@ func listBranches(ctx *sql.Context, c *expression.Case) *listedCase {
 	return listed
 }
 
+func (c *listedCase) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	rebuilt, err := c.Case.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	} else if listed := listBranches(ctx, rebuilt.(*expression.Case)); listed != nil {
+		return listed, nil
+	}
+	return rebuilt, nil
+}
+
 func (c *listedCase) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := c.column.Eval(ctx, row)
 	if err != nil {
