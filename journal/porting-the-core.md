@@ -29,7 +29,7 @@ The conflicts were the small part. A model-run trial port had found these before
 | An entry that shows first was charged no bytes, so short patches could fill a voter | It is charged the size that its signposts declare | `TestAWriteThatShowsBeforeItIsUnpackedIsChargedItsChunks` |
 | Showing first skipped a follower's claim of room, and its note of a delete | Claim first. Show no delete or force first, and nothing while the disk is short | `TestAnEntryThatDropsDataIsNotShownFirst`, `TestAStoreThatIsShortOfRoomShowsNothingFirst` |
 | A record may unpack to 48 MiB and voters cached 32, so the largest were made twice | One write may exceed the cache alone | `TestAWriteThatIsLargerThanTheCacheIsKeptWhileItIsAlone` |
-| Signposts are item 5, one bit from a patch's 4, so a wrong bit gave an empty bundle and no error | They count only last, after a patch | `TestAWrongBitInABundlesFrameGivesNoChunks` |
+| Signposts are item 5, one bit from a patch's 4, so a wrong bit gave an empty bundle and no error | They count only after a patch. [To demand that they come last was wrong](bugs/references-after-signposts-stop-followers.md) | `TestAWrongBitInABundlesFrameGivesNoChunks` |
 
 **Most tests are too small to reach the new paths.** The second hazard passed every released test, since those change a few rows. So `make test-thresholds`
 builds the tests of SQL again with three constants lowered, through the compiler's overlay. Variables in their place would have let a test forget to put one back,
