@@ -24,6 +24,7 @@ The user answers with `--column=TABLE.OLD=NEW`, which each such clash names. Fro
 ## What building it showed
 
 - **Gained** includes a namesake and an inexact copy. After `a` and `b` are dropped and a copy of `b` takes the name `a`, no column is unpaired but `b`.
+- **Gained** also includes [an older column that was filled](bugs/copy-into-older-column-loses-value.md), which only the rows can tell.
 - **A squash would forget that a copy was inexact,** since it says only `Carried over:`. So it adds `Copied inexactly:`, which earlier releases ignore.
   Squashes that they have made still count as exact. To call the copy a new column needs no new line, but by reading, `--theirs` would then reset it.
 - **A copy of only NULLs is not exact.** Its `UPDATE` makes no commit, so it has the bytes of an unrelated column that took the name. To let it pass showed no wrong merge

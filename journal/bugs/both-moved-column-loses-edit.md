@@ -10,7 +10,7 @@
 **Cause.** The base gets the new column with its default. So the edit looked like no change, and the other side's copy like an edit.
 
 **Fix.** The table clashes if, in an old row, just one side has that default, unless both it and the lost value are NULL. The clash names `--column`.
-An edit to the default that meets a delete still merges as the delete. [One history](copy-back-on-both-sides-loses-edit.md) stays open.
+The same holds [against a delete](delete-beats-edit-across-move.md), and [for a copy there and back](copy-back-on-both-sides-loses-edit.md).
 
 **Test.** `TestAnEditToTheDefaultOfAColumnThatBothSidesMovedIsNotLost` in `internal/sql/compat`, seen to fail without the fix.
 

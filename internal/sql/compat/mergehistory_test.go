@@ -25,6 +25,8 @@ type forked struct {
 	// The steps run in this order. The last are again on the branch of one.
 	one, other, last []string
 	clash, rows      string
+	// flag, if set, is one that the clash must name, and with which the merge must then give the rows.
+	flag string
 }
 
 // check merges the branches in both directions.
@@ -35,7 +37,12 @@ func (f forked) check(t *testing.T, server *compattest.Server, base ...string) {
 		conn, sides := server.Fresh(t), slices.Concat(use[:1], f.one, use[1:], f.other, use[:1], f.last)
 		conn.Must(t, slices.Concat(base, steps("CALL dolt_branch('edit')"), sides, steps("USE db"))...)
 		clashing := conn.Ask("SELECT COUNT(*) FROM dolt_preview_merge_conflicts_summary('main', 'edit')")
-		if answer := conn.Ask("CALL dolt_merge('edit')"); f.clash != "" {
+		if answer := conn.Ask("CALL dolt_merge('edit')"); f.flag != "" {
+			assert.Contains(t, answer, f.flag, sides)
+			assert.Equal(t, "1", clashing, sides)
+			conn.Must(t, "CALL dolt_merge('edit', "+f.flag+")")
+			assert.Equal(t, f.rows, conn.Ask("SELECT * FROM t ORDER BY id"), sides)
+		} else if f.clash != "" {
 			assert.Contains(t, answer, f.clash, sides)
 			assert.Equal(t, "1", clashing, sides)
 		} else {
@@ -208,10 +215,11 @@ func TestOnlyADropThatStillCountsMakesAColumnAnother(t *testing.T) {
 
 func TestAColumnThatBothSidesAddedAgainKeepsWhatEachFilledIn(t *testing.T) {
 	server := compattest.Ours(t)
+	const gone = "'--column=t.note='"
 	again := func(fill ...string) []string { return slices.Concat(steps(dropNote, addNote), fill) }
 	for _, f := range []forked{
-		{one: again("UPDATE t SET note = 'a'"), other: again(), rows: "1,1,a; 2,1,a"},
-		{one: again("UPDATE t SET note = 'a' WHERE id = 1"), other: again("UPDATE t SET note = 'b' WHERE id = 2"), rows: "1,1,a; 2,1,b"},
+		{one: again("UPDATE t SET note = 'a'"), other: again(), flag: gone, rows: "1,1,a; 2,1,a"},
+		{one: again("UPDATE t SET note = 'a' WHERE id = 1"), other: again("UPDATE t SET note = 'b' WHERE id = 2"), flag: gone, rows: "1,1,a; 2,1,b"},
 		{one: again("UPDATE t SET note = 'a'"), other: again("UPDATE t SET note = 'b'"), clash: "both sides changed note"},
 	} {
 		f.check(t, server, slices.Concat(notes, steps("UPDATE t SET note = 'a'"))...)
@@ -233,7 +241,7 @@ func TestAColumnThatBothSidesAddedAgainStartsFromItsNewDefault(t *testing.T) {
 			{one: again("UPDATE t SET d = " + written + " WHERE id = 1"), rows: "1,1," + d.oldDefault + "; 2,2," + d.newDefault},
 			{one: again("DELETE FROM t WHERE id = 1"), rows: "2,2," + d.newDefault},
 		} {
-			f.other = again("UPDATE t SET n = 2 WHERE id = 2")
+			f.other, f.flag = again("UPDATE t SET n = 2 WHERE id = 2"), "'--column=t.d='"
 			f.check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, n INT, d "+d.was+")",
 				"INSERT IGNORE INTO t VALUES (1, 1, 3), (2, 1, NULL)")
 		}

@@ -6,9 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -275,21 +273,4 @@ func TestAnEditToNullIsNotLostInANamesakeThatIsNullToo(t *testing.T) {
 		conn.Must(t, "CALL dolt_merge('edit', '--column=t.b=a', '--column=t.a=b')")
 		assert.Equal(t, "1,NULL,NULL", conn.Ask("SELECT * FROM t"))
 	}
-}
-
-func TestANewRowKeepsAValueThatWasCopiedIntoAnOlderColumn(t *testing.T) {
-	conn := migratedAndEdited(t, compattest.Ours(t), slices.Concat(pairs, bMovedToC[:1]), bMovedToC[1:], "INSERT INTO t VALUES (3, 50, 60, NULL)")
-	answer := conn.Ask("CALL dolt_merge('edit')") + "; c is " + conn.Ask("SELECT c FROM t WHERE id = 3")
-	knownbug.Open(t, "copy-into-older-column-loses-value", "c is NULL", func(t require.TestingT) {
-		assert.Regexp(t, "merge refused|c is 60", answer)
-	})
-}
-
-func TestAnEditToNullSurvivesACopyThereAndBackOnBothSides(t *testing.T) {
-	andBack := slices.Concat(bMovedToC, steps("ALTER TABLE t ADD b INT", "UPDATE t SET b = c", "ALTER TABLE t DROP c"))
-	conn := migratedAndEdited(t, compattest.Ours(t), pairs, andBack, slices.Concat(steps("UPDATE t SET b = NULL WHERE id = 1"), andBack)...)
-	answer := conn.Ask("CALL dolt_merge('edit')") + "; b is " + conn.Ask("SELECT b FROM t WHERE id = 1")
-	knownbug.Open(t, "copy-back-on-both-sides-loses-edit", "b is 20", func(t require.TestingT) {
-		assert.Regexp(t, "merge refused|b is NULL", answer)
-	})
 }

@@ -42,8 +42,14 @@ func (t *trio) joinReplacements() (stale []int) {
 // prepareBase takes the result of joinReplacements.
 func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
 	if stale != nil {
+		r.standIn = findStandIn(r.base, r.ours, r.theirs)
+		hidden := r.newHiddenEdits()
 		err = r.rewriteBase(ctx, r.base.layout, func(to *coder, row layout.Row) (layout.Row, error) {
-			return withDefaults(ctx, to, row, stale)
+			cleared, err := withDefaults(ctx, to, row, stale)
+			if err != nil {
+				return cleared, err
+			}
+			return cleared, hidden.refuseInStale(ctx, to, stale, row, cleared)
 		})
 	}
 	if err == nil && r.theirs.layout.ID != r.base.layout.ID {
@@ -84,6 +90,7 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 		return was < 0 || theirs.Columns[i].Generated || !losesValues(&from.layout.Columns[was], &theirs.Columns[i])
 	})
 	r.standIn = findStandIn(r.ours, r.ours, r.theirs) // the base is to have their layout
+	hidden := r.newHiddenEdits()
 	err = r.rewriteBase(ctx, r.theirs.layout, func(to *coder, row layout.Row) (layout.Row, error) {
 		var migrated layout.Row
 		values, err := convertValues(ctx, from, start, row, nil)
@@ -96,7 +103,7 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 			err = r.refuseRoundedEdits(ctx, from, to, narrowed, row, migrated)
 		}
 		if err == nil {
-			err = r.refuseHiddenEdits(ctx, to, row, migrated)
+			err = hidden.refuseInMigrated(ctx, to, row, migrated)
 		}
 		return migrated, err
 	})

@@ -32,7 +32,8 @@ func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coder, base, thei
 		if same, err := coder.Same(ctx, i, base, theirs); err != nil {
 			return err
 		} else if !same && !column.Generated && sameColumn(r.theirs.layout, i, r.ours.layout) < 0 {
-			return rowClash("one side changed " + column.Name + " and the other dropped that column" + r.advice[column.Tag])
+			advice, err := r.adviseOnEdit(ctx, i, base)
+			return cmp.Or(err, error(rowClash("one side changed "+column.Name+" and the other dropped that column"+advice)))
 		}
 	}
 	return nil
@@ -46,7 +47,7 @@ func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
 		namesake := r.ours.layout.ColumnByName(l.Columns[column.at].Name)
 		isSucceeded := hasValue(column.heir) || namesake >= 0 && hasValue(sameColumn(r.ours.layout, namesake, l))
 		if hasValue(column.at) && !isSucceeded {
-			return r.lostValueClash(&l.Columns[column.at])
+			return lostValueClash(&l.Columns[column.at], r.advice[l.Columns[column.at].Tag])
 		}
 	}
 	return nil

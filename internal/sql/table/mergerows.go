@@ -29,6 +29,8 @@ type rowMerger struct {
 	counterTags []uint64
 	// advice ends the text of a clash over a column in doubt, which it has by tag.
 	advice map[uint64]string
+	// backfills is nil unless theirs has the schema of the base, and ours another.
+	backfills *backfills
 	// start gives the columns that ours has added the values that they began with.
 	start *coder
 	// few has their differences if those are not many, and is otherwise nil.
@@ -102,6 +104,9 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	}
 	if base.layout.Keyless && r.standIn == nil && !keepsColumns(base.layout, ours.layout) {
 		return errInconvertible
+	}
+	if theirs.layout.ID == base.layout.ID && ours.layout.ID != base.layout.ID {
+		r.backfills = r.newBackfills(ours, &r.byUs)
 	}
 	if err := r.findStart(ctx); err != nil {
 		return err
@@ -308,7 +313,11 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err := cmp.Or(r.refuseOldValues(ctx, base, ours, theirs), r.refuseUnplaced(ctx, was, is)); err != nil {
 		return ours, merged, err
 	}
-	if base, theirs, err = r.withoutOldValues(ctx, base, theirs); err != nil {
+	restated := base
+	if base, theirs, err = r.withoutOldValues(ctx, base, theirs); err == nil && !theirs.Exists() && sameRow(ours, base) {
+		err = r.refuseDeleteOfHiddenEdit(ctx, was, restated, base)
+	}
+	if err != nil {
 		return ours, merged, err
 	}
 	r.replayable = r.replayable && sameRow(ours, base)

@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -108,8 +107,8 @@ func (r *rowMerger) possibleHomes() []int {
 // refuseUnplaced takes a change of theirs, in the layout of the base. A new row's NULL is a value too where a default
 // would take its place, and so is a formula's result where a plain column may have stored it.
 func (r *rowMerger) refuseUnplaced(ctx *sql.Context, base, theirs layout.Row) error {
-	if len(r.byUs.unplaced) == 0 || !theirs.Exists() {
-		return nil
+	if err := r.refuseMissedBackfill(ctx, base, theirs); err != nil || len(r.byUs.unplaced) == 0 || !theirs.Exists() {
+		return err
 	}
 	homes := r.possibleHomes()
 	wouldFillNull := slices.ContainsFunc(homes, func(at int) bool {
@@ -122,10 +121,10 @@ func (r *rowMerger) refuseUnplaced(ctx *sql.Context, base, theirs layout.Row) er
 		case column.SystemHidden || column.Generated && len(homes) == 0:
 		case base.Exists():
 			if kept, err := r.keepsValue(ctx, at, base, theirs); err != nil || !kept {
-				return cmp.Or(err, error(r.lostValueClash(column)))
+				return cmp.Or(err, error(lostValueClash(column, r.advice[column.Tag])))
 			}
 		case column.Generated || wouldFillNull || theirs.At(column.Place) != nil:
-			return r.lostValueClash(column)
+			return lostValueClash(column, r.advice[column.Tag])
 		}
 	}
 	return nil
@@ -145,48 +144,6 @@ func (r *rowMerger) keepsValue(ctx *sql.Context, at int, base, theirs layout.Row
 	return isSameValue(ctx, was[at], is[at]), nil
 }
 
-// refuseHiddenEdits is for a column that both sides have lost. It takes a row of the base, and the same with the defaults
-// of the columns that both have gained. If one of those began as a copy, a side that has set it to its default would seem
-// to have left it alone. So the sides must not differ there.
-func (r *rowMerger) refuseHiddenEdits(ctx *sql.Context, to *coder, row, migrated layout.Row) error {
-	for _, source := range r.byUs.unplaced {
-		lost := &r.base.layout.Columns[source]
-		for _, at := range r.possibleHomes() {
-			home := &r.ours.layout.Columns[at]
-			isNullInBoth := !lost.Generated && row.At(lost.Place) == nil && migrated.At(home.Place) == nil
-			if isNullInBoth || lost.SystemHidden || home.Name == lost.Name { // joinReplacements has judged a namesake
-				continue
-			}
-			if mayHide, err := r.mayHideEdit(ctx, to, at, migrated); err != nil {
-				return err
-			} else if mayHide {
-				return rowClash(fmt.Sprintf("both sides dropped %s and may have put %s in its place, where they may differ in row %s%s",
-					lost.Name, home.Name, r.root.describeRow(ctx, r.name, r.base.layout, row), r.advice[lost.Tag]))
-			}
-		}
-	}
-	return nil
-}
-
-// mayHideEdit reports whether both sides may still have a migrated row of the base, and just one has its value in a column.
-func (r *rowMerger) mayHideEdit(ctx *sql.Context, to *coder, at int, migrated layout.Row) (bool, error) {
-	var looksUntouched [2]bool
-	for i, side := range []*contents{r.ours, r.theirs} {
-		row, named, err := r.namesakeBy(ctx, to, side, migrated)
-		if !named && err == nil {
-			row, err = side.maps[0].Find(ctx, &r.root.storage, side.layout.Primary, migrated.Key)
-		}
-		if err == nil && row.Exists() {
-			looksUntouched[i], err = to.Same(ctx, at, row, migrated)
-		}
-		if isDeleted := !row.Exists() && (named || !side.layout.Keyless); err != nil || isDeleted {
-			return false, err
-		}
-	}
-	return looksUntouched[0] != looksUntouched[1], nil
-}
-
-func (r *rowMerger) lostValueClash(column *layout.Column) rowClash {
-	return rowClash("one side set " + column.Name + ", and the other dropped that column and may have put another in its place" +
-		r.advice[column.Tag])
+func lostValueClash(column *layout.Column, advice string) rowClash {
+	return rowClash("one side set " + column.Name + ", and the other dropped that column and may have put another in its place" + advice)
 }

@@ -161,17 +161,22 @@ func (t *trio) advise() map[uint64]string {
 				continue
 			}
 			old := &t.base.layout.Columns[source]
-			var flags []string
-			for at, column := range side.layout.Columns {
-				isFit := !column.Generated && !losesValues(old, &column)
-				if isFit && (at == guessed || k.isGained(at) && len(flags) < maxAdvised) {
-					flags = append(flags, Pairing{t.name, old.Name, column.Name}.String()+" if it lives on there, or ")
-				}
-			}
-			advice[old.Tag] = fmt.Sprintf(" (give %s%v if it is gone)", strings.Join(flags, ""), Pairing{t.name, old.Name, ""})
+			advice[old.Tag] = t.adviceFor(old, side.layout, guessed, k.isGained)
 		}
 	}
 	return advice
+}
+
+// adviceFor offers the guessed successor of a column, if that is not -1, and its other possible homes in a side.
+func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, guessed int, mayBeHome func(at int) bool) string {
+	var flags []string
+	for at, column := range side.Columns {
+		isFit := !column.Generated && !losesValues(old, &column)
+		if isFit && (at == guessed || mayBeHome(at) && len(flags) < maxAdvised) {
+			flags = append(flags, Pairing{t.name, old.Name, column.Name}.String()+" if it lives on there, or ")
+		}
+	}
+	return fmt.Sprintf(" (give %s%v if it is gone)", strings.Join(flags, ""), Pairing{t.name, old.Name, ""})
 }
 
 // refuseUnpaired is for a side whose columns cannot be paired at all, until the user has stated each one in doubt.
