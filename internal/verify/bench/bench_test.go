@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/bench"
@@ -168,7 +169,10 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"--changes 200":                     "is not a rate",
 		"--changes NaN/s":                   "--changes",
 		"--changes 1e9/s":                   "--changes",
-		"--replicas 0":                      "--replicas must be from 1",
+		"--replicas=-1":                     "--replicas must be from 0",
+		"--replicas 0":                      "need --scenario changesets",
+		"--no-merges":                       "need --scenario changesets",
+		"--one-branch":                      "need --scenario changesets",
 		"--link-rate 100MB":                 "is not a link's rate",
 		"--system mariadb":                  "has only the scenarios",
 		"--rival":                           "--rival needs --link-rate",
@@ -180,6 +184,46 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		_, err := run(t, flags)
 		require.ErrorContains(t, err, want, flags)
 	}
+}
+
+func TestNoReplicaIsRefusedWithFlagsThatNeedOne(t *testing.T) {
+	for flags, want := range map[string]string{
+		"--relays 1":  "needs --relays 0 and --queries 0",
+		"--queries 1": "needs --relays 0 and --queries 0",
+		"--hops 2":    "does not work with",
+		"--loss 1":    "does not work with",
+	} {
+		_, err := run(t, "--scenario changesets --replicas 0 --relays 0 --queries 0 "+flags)
+		require.ErrorContains(t, err, want, flags)
+	}
+}
+
+func TestVariantsOfTheChangesets(t *testing.T) {
+	const changesets = 45
+	common := "--dir " + t.TempDir() + " --scenario changesets --primaries 3 --features 20000 --commits 30/s "
+	for _, flags := range []string{"--no-merges", "--one-branch"} {
+		result := clean(t, common+flags)
+		require.EqualValues(t, changesets, result.Lag.Samples, flags)
+		require.InEpsilon(t, changesets/result.Seconds, result.Figures["changesets_per_second"], 1e-6)
+		cost := func(kind string) float64 { return result.Figures[kind+"_cpu_ms_per_changeset"] }
+		ofRole := func(role status.Role) float64 { return result.Usage[role].Cores * result.Seconds * 1000 / changesets }
+		require.Positive(t, cost("origin"))
+		require.Positive(t, cost("voter"))
+		require.InEpsilon(t, ofRole(status.Primary)/ofRole(status.Relay), (cost("origin")+2*cost("voter"))/(2*cost("relay")), 1e-6)
+		require.InEpsilon(t, ofRole(status.Replica)/ofRole(status.Relay), cost("replica")/cost("relay"), 1e-6)
+	}
+
+	result := clean(t, common+"--relays 0 --replicas 0 --queries 0")
+	require.Greater(t, result.Lag.Samples, int64(changesets), "merges are samples too")
+	var slowest float64
+	for _, class := range result.Commits {
+		slowest = max(slowest, class.Confirmed.Max)
+	}
+	require.Positive(t, slowest)
+	require.GreaterOrEqual(t, result.Lag.Max, slowest)
+	require.Contains(t, result.Figures, "origin_cpu_ms_per_changeset")
+	require.NotContains(t, result.Figures, "replica_cpu_ms_per_changeset")
+	require.NotContains(t, result.Figures, "read_back_p99_ms")
 }
 
 func TestOrdinaryDatabasesDoTheSameWork(t *testing.T) {

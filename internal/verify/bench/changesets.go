@@ -9,9 +9,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/verify/bench/changeset"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
+
+const changesetsScenario = "changesets"
 
 func (t *trial) world() changeset.World { return changeset.World{Seed: t.Seed, Nodes: t.Features} }
 
@@ -34,6 +37,7 @@ func (t *trial) loadWorld(ctx context.Context) error {
 func (t *trial) changesets(ctx context.Context) error {
 	plan, err := changeset.NewPlan(changeset.Session{
 		World: t.world(), Dialect: t.target.Dialect(), Changesets: t.commitCount(), Over: t.Duration, Run: t.record.Runs,
+		NoMerges: t.NoMerges, OneBranch: t.OneBranch,
 	})
 	if err != nil {
 		return err
@@ -63,25 +67,63 @@ func (t *trial) changesets(ctx context.Context) error {
 			return err
 		}
 		stopMeter()
-		err = cmp.Or(t.target.CatchUp(ctx), t.noteTraffic(ctx, before))
+		err = cmp.Or(t.target.CatchUp(ctx), t.noteTraffic(ctx, before), t.reviewWithoutReplicas(ctx, plan))
 		t.noteChangesets(passages)
+		t.noteCosts(plan.Changesets)
 		return err
 	})
 	return group.Wait()
+}
+
+// reviewWithoutReplicas checks the rows at the origin, if no replica has given them.
+func (t *trial) reviewWithoutReplicas(ctx context.Context, plan *changeset.Plan) error {
+	target := t.target
+	if len(target.Replicas) > 0 {
+		return nil
+	}
+	target.Replicas = target.Primaries[:1]
+	return cmp.Or(target.CatchUp(ctx), target.Review(ctx, plan.Transactions))
 }
 
 func (t *trial) noteChangesets(passages []*drive.Passage) {
 	var lags, fromCommit, readBack []time.Duration
 	var content int64
 	for _, p := range passages {
-		lags, fromCommit = append(lags, p.Writing+p.Readable), append(fromCommit, p.Readable)
-		readBack = append(readBack, p.Writing+max(p.Readable, p.AllRead))
+		done := cmp.Or(p.Readable, p.Confirmed) // without a replica, nothing is read
+		lags, fromCommit = append(lags, p.Writing+done), append(fromCommit, done)
+		readBack = append(readBack, p.Writing+max(done, p.AllRead))
 		content += p.News
 	}
 	figures, count := t.result.Figures, float64(max(1, len(passages)))
 	t.result.Lag, t.result.Commits = drive.Summarize(lags), t.classify(passages)
 	figures["from_commit_p99_ms"] = drive.Summarize(fromCommit).P99
-	figures["read_back_p99_ms"] = drive.Summarize(readBack).P99
 	figures["content_kb_per_commit"] = float64(content) / 1000 / count
-	figures["kb_per_commit"] = figures["received_mb"] * 1000 / count
+	if len(t.target.Replicas) > 0 {
+		figures["read_back_p99_ms"] = drive.Summarize(readBack).P99
+		figures["kb_per_commit"] = figures["received_mb"] * 1000 / count
+	}
+}
+
+// noteCosts charges the changesets with all the time and CPU of the run, which includes their merges and the readers.
+// The origin is the primary that the writers began with. Each other figure is the mean of the nodes of its kind.
+func (t *trial) noteCosts(changesets int) {
+	if changesets == 0 {
+		return
+	}
+	t.result.Figures["changesets_per_second"] = float64(changesets) / t.result.Seconds
+	spent := map[string][]float64{}
+	for role, kind := range map[status.Role]string{status.Primary: "voter", status.Relay: "relay", status.Replica: "replica"} {
+		for node, seconds := range t.result.Usage[role].CPUSeconds {
+			if node == t.target.Primaries[0].Name {
+				spent["origin"] = []float64{seconds}
+			} else {
+				spent[kind] = append(spent[kind], seconds)
+			}
+		}
+	}
+	for kind, nodes := range spent {
+		for _, seconds := range nodes {
+			t.result.Figures[kind+"_cpu_ms_per_changeset"] += seconds * 1000 / float64(len(nodes)*changesets)
+		}
+	}
 }

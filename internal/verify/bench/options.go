@@ -30,7 +30,7 @@ type Options struct {
 	Binary       string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"The nodes' program, if not the relaychain beside this one. It lets one generator compare versions."`
 	Primaries    int              `group:"Cluster" default:"3" help:"Voters."`
 	Relays       int              `group:"Cluster" default:"6" help:"Half of them feed from other relays."`
-	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process."`
+	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process. The changesets scenario may have none, and its lag is then the time to confirm."`
 	TwoUpstreams float64          `group:"Cluster" default:"0.25" help:"The share of replicas with a second relay."`
 	Hops         int              `group:"Cluster" help:"In place of --relays: a chain with so many links from the primaries to each replica, and every node in a region of its own."`
 	Set          config.Overrides `group:"Cluster" placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
@@ -58,6 +58,8 @@ type Options struct {
 	Commits     Rate    `group:"Load" default:"5/s" help:"The scenario's own transactions, where it has such, per s, m or h."`
 	Rows        int64   `group:"Load" default:"300" help:"Rows in each transaction of the scattered and catch-up-big scenarios."`
 	OnlyEdits   bool    `group:"Load" help:"Make every change a one-row commit."`
+	NoMerges    bool    `group:"Load" help:"Make the same changesets, and merge none."`
+	OneBranch   bool    `group:"Load" help:"Make the same changesets, all on one branch."`
 	Backlog     int     `group:"Load" default:"216000" help:"Changes in the writes, branch-writes and catch-up scenarios."`
 	Writers     int     `group:"Load" default:"64" help:"Connections that make changes."`
 	Queries     float64 `group:"Load" default:"50000" help:"Queries a second over all replicas, open loop."`
@@ -132,6 +134,12 @@ func (o Options) check() error {
 		return errors.New("--burst needs --loss")
 	case o.Cluster != "" && (o.Loss > 0 || o.Jitter > 0 || o.Rival || o.PlainTCP):
 		return errors.New("--loss, --jitter, --rival and --plain-tcp do not work with --cluster")
+	case (o.NoMerges || o.OneBranch || o.Replicas == 0) && !strings.EqualFold(o.Scenario, changesetsScenario):
+		return errors.New("--no-merges, --one-branch and --replicas 0 need --scenario changesets")
+	case o.Replicas == 0 && (o.Relays > 0 || o.Queries > 0):
+		return errors.New("--replicas 0 needs --relays 0 and --queries 0")
+	case o.Replicas == 0 && (o.Cluster != "" || o.Hops > 0 || o.links().Exist()):
+		return errors.New("--replicas 0 does not work with --cluster, --hops or slow links")
 	}
 	settings := config.DefaultSettings()
 	return errors.Join(
@@ -140,7 +148,7 @@ func (o Options) check() error {
 		within("warmup", o.Warmup, 0, time.Hour),
 		within("primaries", o.Primaries, 1, config.MaxVoters),
 		within("relays", o.Relays, 0, 1000),
-		within("replicas", o.Replicas, 1, 5000),
+		within("replicas", o.Replicas, 0, 5000),
 		within("two-upstreams", o.TwoUpstreams, 0, 1),
 		within("round-trip", o.RoundTrip, 0, 5*time.Second),
 		within("hops", o.Hops, 0, 100),

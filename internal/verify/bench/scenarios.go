@@ -39,7 +39,7 @@ func scenarios() []scenario {
 	}
 	allDiamonds := func(t *trial) { t.layout.Relays, t.layout.TwoUpstreams = max(t.Relays, 2), 1 }
 	return []scenario{
-		{name: "changesets", about: "--commits that edit a map of --features, with merges, bots and --queries",
+		{name: changesetsScenario, about: "--commits that edit a map of --features, with merges, bots and --queries",
 			positions: true, oneBranch: true, shape: (*trial).shapeChangesets, settle: (*trial).loadWorld,
 			run: (*trial).changesets},
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},

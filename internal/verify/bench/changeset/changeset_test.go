@@ -1,6 +1,8 @@
 package changeset
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/verify/bench/workload"
 )
 
 func plan(t *testing.T, s Session) *Plan {
@@ -47,6 +51,35 @@ func TestBothDialectsGetTheSameChangesets(t *testing.T) {
 	require.Len(t, theirs.edits, len(ours.edits))
 	for k, e := range ours.edits {
 		require.Equal(t, e.by.At, theirs.edits[k].by.At)
+	}
+}
+
+// Published figures can be compared only while a seed gives the same work.
+func TestTheDefaultPlanNeverChanges(t *testing.T) {
+	digest := sha256.New()
+	for _, c := range plan(t, Session{World: World{Nodes: 1e5}, Changesets: 200}).Transactions {
+		fmt.Fprintln(digest, c.At.Round(time.Millisecond), c.Branch, c.Statements)
+	}
+	require.Equal(t, "36423f6dcef45ad7", fmt.Sprintf("%.8x", digest.Sum(nil)))
+}
+
+func TestVariantsMakeTheSameEditsWithoutMerges(t *testing.T) {
+	world := World{Nodes: 1e5}
+	usual := plan(t, Session{World: world, Changesets: 200}).Transactions
+	require.Greater(t, len(usual), 200, "it has merges")
+	usual = slices.DeleteFunc(usual, func(c *workload.Transaction) bool { return c.After != nil })
+	noMerges := plan(t, Session{World: world, Changesets: 200, NoMerges: true}).Transactions
+	oneBranch := plan(t, Session{World: world, Changesets: 200, OneBranch: true}).Transactions
+	require.Len(t, noMerges, len(usual))
+	require.Len(t, oneBranch, len(usual))
+	for i, want := range usual {
+		require.Equal(t, want.At, noMerges[i].At)
+		require.Equal(t, want.Branch, noMerges[i].Branch)
+		require.Equal(t, want.Statements, noMerges[i].Statements)
+
+		require.Equal(t, want.At, oneBranch[i].At)
+		require.Equal(t, Trunk, oneBranch[i].Branch)
+		require.Equal(t, want.Statements[1:], oneBranch[i].Statements[1:], "only the first names the branch")
 	}
 }
 

@@ -39,6 +39,8 @@ type Session struct {
 	Over       time.Duration
 	// Run makes the rows differ from those of other runs in the same database. Their keys, sizes and times do not.
 	Run uint64
+	// NoMerges leaves the merges out, and OneBranch makes every changeset on the trunk. Neither alters an edit or its time.
+	NoMerges, OneBranch bool
 }
 
 // Plan is the changesets of one run.
@@ -73,9 +75,9 @@ func NewPlan(s Session) (*Plan, error) {
 			return nil, err
 		}
 		p.Transactions = append(p.Transactions, t)
-		// The dice are thrown for both dialects, so that they get the same changesets.
+		// The dice are thrown for every dialect and variant, so that they get the same changesets.
 		merged, pause := p.dice.IntN(mergeOdds) == 0, time.Duration(p.dice.Float64()*float64(time.Second))
-		if merged && t.Branch != Trunk && s.Dialect == MySQL {
+		if merged && t.Branch != Trunk && s.Dialect == MySQL && !s.NoMerges {
 			p.Transactions = append(p.Transactions, t.MergedInto(Trunk, t.At+pause))
 		}
 	}
@@ -111,6 +113,9 @@ func (p *Plan) schedule() []slot {
 			if i%burstLength > 0 {
 				slots[i].at = slots[i-1].at + burstGap
 			}
+		}
+		if p.OneBranch {
+			slots[i].branch = Trunk
 		}
 	}
 	slices.SortFunc(slots, func(a, b slot) int { return cmp.Compare(a.at, b.at) })

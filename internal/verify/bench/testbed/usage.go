@@ -20,6 +20,8 @@ type Usage struct {
 	// Private memory is anonymous resident memory at the end, which leaves out the page cache that they share.
 	MeanPrivateMB float64 `json:"mean_private_mb"`
 	MaxPrivateMB  float64 `json:"max_private_mb"`
+	// CPUSeconds is by the name of the node.
+	CPUSeconds map[string]float64 `json:"-"`
 }
 
 // Meter starts to watch a bed's processes, and returns the function that says what they have used since.
@@ -30,8 +32,12 @@ func Meter(bed Bed) func() map[status.Role]Usage {
 		usage, seconds := map[status.Role]Usage{}, time.Since(began).Seconds()
 		for process, now := range sample(bed) {
 			u := usage[process.Role]
-			u.Processes++
-			u.Cores += (now.cpuSeconds - before[process].cpuSeconds) / seconds
+			if u.Processes++; u.Processes == 1 {
+				u.CPUSeconds = map[string]float64{}
+			}
+			spent := now.cpuSeconds - before[process].cpuSeconds
+			u.CPUSeconds[process.Name] += spent
+			u.Cores += spent / seconds
 			u.MeanPrivateMB += (now.privateMB - u.MeanPrivateMB) / float64(u.Processes)
 			u.MaxPrivateMB = max(u.MaxPrivateMB, now.privateMB)
 			usage[process.Role] = u
