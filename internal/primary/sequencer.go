@@ -27,6 +27,10 @@ func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.V
 	return g.seat.viewFrom(ctx, atLeast)
 }
 
+func (g sequencer) Await(ctx context.Context, position reflog.Position) error {
+	return g.seat.store.Await(ctx, position)
+}
+
 // viewFrom waits until the voter has applied a position.
 func (v *seat) viewFrom(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
 	if v.store.Head().Position < atLeast {

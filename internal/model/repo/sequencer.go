@@ -15,6 +15,8 @@ type Sequencer interface {
 	// Applied opens a view of what this voter has applied, once that includes a position. It asks no other voter, so
 	// the view may lack confirmed changes.
 	Applied(ctx context.Context, atLeast reflog.Position) (View, error)
+	// Await returns once this voter has applied a position, however long that takes.
+	Await(context.Context, reflog.Position) error
 	// Early opens such a view, and starts to find out whether it is the latest. It returns nil if that is unlikely.
 	Early(context.Context, EarlyScope) EarlyView
 	// Chain prepares a proposal that moves one ref to a descendant of its old target. That target may be the one of

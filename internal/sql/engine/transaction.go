@@ -164,6 +164,9 @@ func (s *Session) keepTransaction() {
 		s.endTransaction()
 		return
 	}
+	if !s.traits.readOnly {
+		s.engine.repo.KeepUp(tx.Tx)
+	}
 	if tx.timer != nil {
 		return
 	}

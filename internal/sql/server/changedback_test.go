@@ -217,6 +217,14 @@ func TestATransactionOutlastsACollectedCommit(t *testing.T) {
 	}
 }
 
+// unsummarized is a voter whose summaries have fallen behind for good.
+type unsummarized struct{ repo.Sequencer }
+
+func (unsummarized) Await(ctx context.Context, _ reflog.Position) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
 // logMeter counts the entries that writers read of the log.
 type logMeter struct {
 	repo.Sequencer
@@ -247,7 +255,7 @@ func TestUnrelatedCommitsAreReadOnceAtMost(t *testing.T) {
 	const commits = 300
 	for elsewhere, most := range map[bool]int{false: 5, true: commits + 5} {
 		node, entries := newNode(t), new(atomic.Int64)
-		server := serve(t, Options{Node: sequencedNode{node, logMeter{node.Sequencer(), entries}}})
+		server := serve(t, Options{Node: sequencedNode{node, logMeter{unsummarized{node.Sequencer()}, entries}}})
 		c, rival, overtaker := server.withTable(), server.connect("db"), serve(t, Options{Node: node}).connect("db")
 		if elsewhere {
 			rival = overtaker
@@ -327,7 +335,7 @@ func (l leaderLink) AskLeader(ctx context.Context, q repo.Question, stage repo.S
 func TestTheLeaderChecksATransactionThatItHasFarOvertaken(t *testing.T) {
 	node, answerer, asked := newNode(t), new(repo.Answerer), new(atomic.Int64)
 	rival := serve(t, Options{Node: sequencedNode{node, leaderLink{node.Sequencer(), true, answerer, asked}}}).withTable()
-	voter := serve(t, Options{Node: sequencedNode{node, leaderLink{node.Sequencer(), false, answerer, asked}}})
+	voter := serve(t, Options{Node: sequencedNode{node, leaderLink{unsummarized{node.Sequencer()}, false, answerer, asked}}})
 	loser, bystander := voter.connect("db"), voter.connect("db")
 	loser.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
 	bystander.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 2")

@@ -95,6 +95,16 @@ func (r *Root) Footprint() Footprint {
 	return r.protection.ranges
 }
 
+// ProtectsByIndex reports whether the footprint has a range of a secondary index.
+func (r *Root) ProtectsByIndex() bool {
+	for _, indexes := range r.protection.ranges {
+		if _, byKey := indexes[layout.PrimaryName]; !byKey || len(indexes) > 1 {
+			return true
+		}
+	}
+	return false
+}
+
 // HoldsLocks reports whether the footprint must be checked even if nothing has changed.
 func (r *Root) HoldsLocks() bool { return r.protection.locked || r.protection.undone }
 

@@ -55,6 +55,8 @@ type draft struct {
 	unbuilt *table.RowEdits
 	// editBytes is about how much is new in it, without the old rows in the same chunks. It is zero if that is unknown.
 	editBytes int64
+	// summaries is nil in the draft of another voter.
+	summaries *summaries
 	// rows may list the edits, to shorten a replay.
 	rows table.RowChanges
 }
@@ -78,6 +80,7 @@ func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
 		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State,
 		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
 		Rivals: c.rivals, stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
+		summaries: &t.repo.rivals.summaries,
 	}
 }
 

@@ -79,6 +79,9 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if err := ctx.Err(); err != nil {
 		return landing{}, err
 	}
+	if err := r.rivals.checkIfSummarized(ctx, &d); err != nil {
+		return landing{}, err
+	}
 	if !r.sequencer.Leading() && (r.sequencer.Contested(d.Ref) || r.rivals.areManyElsewhere(ctx, &d)) {
 		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
 			return landed, err

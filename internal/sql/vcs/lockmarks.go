@@ -14,15 +14,27 @@ func (d *draft) meetLocks(view repo.View) {
 	if d.Exposure == nil {
 		return
 	}
-	onBranch := func(c reflog.Change) bool { return c.Ref == d.Ref }
-	for event, err := range view.Events(d.ExposedAfter) {
-		if err != nil || event.Resync ||
-			d.Exposure.Meets(table.LockMark(event.Locks)) && slices.ContainsFunc(event.Changes, onBranch) {
+	lockedOthers := func(s summary) bool { return !d.Exposure.Meets(s.locks) }
+	for doubted := range d.summaries.inDoubt(d.Ref, stretch{d.ExposedAfter, view.Head().Position}, lockedOthers) {
+		if d.mayMeetLocksIn(view, doubted) {
 			d.protectExposed()
 			return
 		}
 	}
 	d.ExposedAfter = view.Head().Position
+}
+
+func (d *draft) mayMeetLocksIn(view repo.View, s stretch) bool {
+	onBranch := func(c reflog.Change) bool { return c.Ref == d.Ref }
+	for event, err := range view.Events(s.after) {
+		if err != nil || event.Resync ||
+			d.Exposure.Meets(table.LockMark(event.Locks)) && slices.ContainsFunc(event.Changes, onBranch) {
+			return true
+		} else if event.Position >= s.until {
+			break
+		}
+	}
+	return false
 }
 
 func (d *draft) protectExposed() {

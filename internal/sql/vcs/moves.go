@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 const (
@@ -27,6 +28,7 @@ type move struct{ from, to chunk.Addr }
 type loggedMove struct {
 	move
 	position reflog.Position
+	locks    table.LockMark
 }
 
 // recentMoves indexes the end of the log by ref. It only saves reading the log, which has the entries of all branches,
@@ -44,27 +46,30 @@ type generation struct {
 	count int
 }
 
-// readMoves visits the moves after a position, up to that of the view. Refs that are made or deleted do not move.
+// readMoves visits the moves in a stretch, which ends within the view. Refs that are made or deleted do not move.
 // If the log lacks some, it visits the others, and returns errLogGap.
-func readMoves(view repo.View, after reflog.Position, visit func(reflog.Ref, loggedMove)) (gap error) {
-	if after >= view.Head().Position {
-		return nil
-	} else if oldest := view.OldestEvent(); after < oldest {
-		after, gap = oldest, errLogGap
+func readMoves(view repo.View, s stretch, visit func(reflog.Ref, loggedMove)) (gap error) {
+	if oldest := view.OldestEvent(); s.after < min(oldest, s.until) {
+		s.after, gap = oldest, errLogGap
 	}
-	for event, err := range view.Events(after) {
+	if s.after >= s.until {
+		return gap
+	}
+	for event, err := range view.Events(s.after) {
 		if _, pruned := errors.AsType[*reflog.PrunedError](err); pruned {
 			return errLogGap
 		} else if err != nil {
 			return err
 		} else if event.Resync {
-			gap = errLogGap
-			continue
+			gap, event.Changes = errLogGap, nil
 		}
 		for _, c := range event.Changes {
 			if c.Kind != reflog.Create && c.Kind != reflog.Delete {
-				visit(c.Ref, loggedMove{move{c.Old, c.New}, event.Position})
+				visit(c.Ref, loggedMove{move{c.Old, c.New}, event.Position, table.LockMark(event.Locks)})
 			}
+		}
+		if event.Position >= s.until {
+			break
 		}
 	}
 	return gap
@@ -83,8 +88,9 @@ func (m *recentMoves) follow(view repo.View) {
 		return
 	}
 	found := make([]refMove, 0, 4)
-	whole := position-after <= maxStride &&
-		readMoves(view, after, func(ref reflog.Ref, moved loggedMove) { found = append(found, refMove{ref, moved}) }) == nil
+	whole := position-after <= maxStride && readMoves(view, stretch{after, position}, func(ref reflog.Ref, moved loggedMove) {
+		found = append(found, refMove{ref, moved})
+	}) == nil
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -109,17 +115,17 @@ func (m *recentMoves) follow(view repo.View) {
 	m.until = position
 }
 
-// since lists the moves of a ref after a position, up to that of the view. With errLogGap it lists those that are left.
-func (m *recentMoves) since(view repo.View, ref reflog.Ref, after reflog.Position) (moves []loggedMove, _ error) {
+// within lists the moves of a ref in a stretch, which ends within the view. With errLogGap it lists those that are left.
+func (m *recentMoves) within(view repo.View, ref reflog.Ref, s stretch) (moves []loggedMove, _ error) {
 	m.mu.RLock()
 	// Nothing is written within the length that these slices have now.
 	older, newer := m.older.byRef[ref], m.newer.byRef[ref]
-	covered, until := after >= m.older.after, min(m.until, view.Head().Position)
+	covered, until := s.after >= m.older.after, min(m.until, s.until)
 	m.mu.RUnlock()
-	if covered && after < until {
-		moves, after = slices.Concat(between(older, after, until), between(newer, after, until)), until
+	if covered && s.after < until {
+		moves, s.after = slices.Concat(between(older, s.after, until), between(newer, s.after, until)), until
 	}
-	err := readMoves(view, after, func(moved reflog.Ref, how loggedMove) {
+	err := readMoves(view, s, func(moved reflog.Ref, how loggedMove) {
 		if moved == ref {
 			moves = append(moves, how)
 		}

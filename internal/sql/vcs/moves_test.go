@@ -55,8 +55,8 @@ func TestRecentMovesAreThoseOfTheLog(t *testing.T) {
 
 		view, ref := roundRobinLog{position: back(end + 100)}, movedAt(end)
 		after := back(view.position)
-		want, wantErr := new(recentMoves).since(view, ref, after)
-		got, err := index.since(view, ref, after)
+		want, wantErr := new(recentMoves).within(view, ref, stretch{after, view.position})
+		got, err := index.within(view, ref, stretch{after, view.position})
 		require.NoError(t, wantErr)
 		require.NoError(t, err)
 		require.Equal(t, append([]loggedMove{}, want...), append([]loggedMove{}, got...))
@@ -65,8 +65,8 @@ func TestRecentMovesAreThoseOfTheLog(t *testing.T) {
 
 func TestTouchesKeepTheLatestInBoundedMemory(t *testing.T) {
 	const perGeneration = 8
-	var kept touches
-	big := touch{keys: table.Touched{{Keys: [][]byte{make([]byte, generationBytes/perGeneration-1000)}}}}
+	var kept latest[move, touch]
+	big := touch{keys: table.Touched{{Keys: [][]byte{make([]byte, touchesBytes/perGeneration-1000)}}}}
 	for i := range byte(100) {
 		kept.set(move{to: chunk.Addr{i}}, big)
 		require.LessOrEqual(t, len(kept.older)+len(kept.newer), 2*perGeneration)

@@ -39,9 +39,10 @@ func (c *rivalCheck) restart() {
 
 // rivals checks drafts against the moves of their branches. What it remembers is only for speed.
 type rivals struct {
-	repo    *Repo
-	moves   recentMoves
-	touches touches
+	repo      *Repo
+	moves     recentMoves
+	touches   latest[move, touch]
+	summaries summaries
 }
 
 // guard begins the check of a checkout, if it has anything at stake. A follower lands nothing, and may lack the log.
@@ -83,6 +84,14 @@ func (r *rivals) areManyElsewhere(ctx context.Context, d *draft) bool {
 	return !known
 }
 
+// checkIfSummarized is for a draft that may go to the leader, which lacks this voter's summaries.
+func (r *rivals) checkIfSummarized(ctx *sql.Context, d *draft) error {
+	if d.Rivals == nil || !r.summaries.follow(d.Ref, d.Rivals.Passed) {
+		return nil
+	}
+	return r.checkApplied(ctx, d)
+}
+
 // checkBeforeTurn leaves only those moves to be checked in the turn that are made while the draft waits for it.
 func (r *rivals) checkBeforeTurn(ctx *sql.Context, d *draft) error {
 	for range maxRounds {
@@ -119,21 +128,13 @@ func (r *rivals) check(ctx *sql.Context, view repo.View, d *draft) error {
 	if err = cmp.Or(err, checkIncarnation(d.Ref, d.Read, found)); err != nil {
 		return err
 	}
-	moves, err := r.moves.since(view, d.Ref, c.Passed)
-	gap := errors.Is(err, errLogGap)
-	if err != nil && !gap {
-		return err
+	isUnrelated := func(s summary) bool {
+		return r.listOwnKeys(ctx, d) == nil && !s.mayLieIn(d.Footprint) && !s.keys.MayMeet(d.Touched)
 	}
-	for _, moved := range moves {
-		if len(c.ahead) > 0 && c.ahead[0] == moved.move {
-			c.ahead = c.ahead[1:]
-		} else if err := r.checkMove(ctx, d, moved.move); chunk.IsMissing(err) {
-			gap = true // a move is remembered for longer than a commit that was reset away is kept
-		} else if err != nil {
+	gap := false
+	for doubted := range r.summaries.inDoubt(d.Ref, stretch{c.Passed, view.Head().Position}, isUnrelated) {
+		if gap, err = r.checkStretch(ctx, view, d, doubted, gap); err != nil {
 			return err
-		}
-		if !gap {
-			c.Passed = moved.position
 		}
 	}
 	if gap {
@@ -143,6 +144,30 @@ func (r *rivals) check(ctx *sql.Context, view repo.View, d *draft) error {
 	}
 	c.Passed = view.Head().Position
 	return nil
+}
+
+// checkStretch reports whether there has been a gap in the log, in the stretch or before it.
+func (r *rivals) checkStretch(ctx *sql.Context, view repo.View, d *draft, s stretch, gap bool) (bool, error) {
+	c := d.Rivals
+	moves, err := r.moves.within(view, d.Ref, s)
+	if errors.Is(err, errLogGap) {
+		gap = true
+	} else if err != nil {
+		return gap, err
+	}
+	for _, moved := range moves {
+		if len(c.ahead) > 0 && c.ahead[0] == moved.move {
+			c.ahead = c.ahead[1:]
+		} else if err := r.checkMove(ctx, d, moved.move); chunk.IsMissing(err) {
+			gap = true // a move is remembered for longer than a commit that was reset away is kept
+		} else if err != nil {
+			return gap, err
+		}
+		if !gap {
+			c.Passed = moved.position
+		}
+	}
+	return gap, nil
 }
 
 // checkCommits stands in for a log with a gap. It misses only commits that a reset has taken off the branch, with all
@@ -200,12 +225,12 @@ func (r *rivals) checkMove(ctx *sql.Context, d *draft, moved move) error {
 	if err = cmp.Or(err, ctx.Err(), r.listOwnKeys(ctx, d)); err != nil {
 		return err
 	}
-	inFootprint, inEdits := theirs.keys.MayLieIn(d.Footprint), theirs.keys.MayMeet(d.Touched)
+	inFootprint, inEdits := theirs.mayLieIn(d.Footprint), theirs.keys.MayMeet(d.Touched)
 	if inFootprint {
 		if theirs, err = r.withWhereabouts(ctx, d, moved, theirs); err != nil {
 			return err
 		}
-		inFootprint = theirs.whereabouts.MayLieIn(d.Footprint)
+		inFootprint = theirs.mayLieIn(d.Footprint)
 	}
 	if !inFootprint && !inEdits {
 		return nil

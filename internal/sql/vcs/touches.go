@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// generationBytes fill one of the two generations of touches.
-	generationBytes = 8 << 20
+	// touchesBytes fill one of the two generations of touches, and summariesBytes one of a level of summaries.
+	touchesBytes, summariesBytes = 8 << 20, 4 << 20
 	// touchBytes is what a touch weighs without its keys.
 	touchBytes = 128
 )
@@ -20,33 +20,48 @@ type touch struct {
 	whereabouts table.Whereabouts
 }
 
-// touches remembers the latest ones. Unlike a cache by address, it drops none before all older ones: a transaction asks
-// for each since it began, and a miss costs as much as dozens of hits. The zero value is empty.
-type touches struct {
+func (t touch) bytes() int           { return touchBytes + t.keys.Bytes() + table.Touched(t.whereabouts).Bytes() }
+func (touch) generationBytes() int   { return touchesBytes }
+func (summary) generationBytes() int { return summariesBytes }
+
+// mayLieIn reports whether a changed row may be in a footprint.
+func (t touch) mayLieIn(f table.Footprint) bool {
+	return t.keys.MayLieIn(f) && (t.whereabouts == nil || t.whereabouts.MayLieIn(f))
+}
+
+type weighed interface {
+	bytes() int
+	// generationBytes is the same for all of a type.
+	generationBytes() int
+}
+
+// latest remembers the values that were set last, in two generations. Unlike a cache by address, it drops none before all
+// older ones: a transaction asks for each since it began, and a miss costs as much as dozens of hits. The zero value is empty.
+type latest[K comparable, V weighed] struct {
 	mu           sync.RWMutex
-	older, newer map[move]touch
+	older, newer map[K]V
 	newerBytes   int
 }
 
-func (ts *touches) get(moved move) (touch, bool) {
-	ts.mu.RLock()
-	defer ts.mu.RUnlock()
-	t, found := ts.newer[moved]
+func (l *latest[K, V]) get(key K) (V, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	value, found := l.newer[key]
 	if !found {
-		t, found = ts.older[moved]
+		value, found = l.older[key]
 	}
-	return t, found
+	return value, found
 }
 
-func (ts *touches) set(moved move, t touch) {
-	size := touchBytes + t.keys.Bytes() + table.Touched(t.whereabouts).Bytes()
-	if size > generationBytes {
+func (l *latest[K, V]) set(key K, value V) {
+	size, most := value.bytes(), value.generationBytes()
+	if size > most {
 		return
 	}
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	if ts.newer == nil || ts.newerBytes+size > generationBytes {
-		ts.older, ts.newer, ts.newerBytes = ts.newer, make(map[move]touch), 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.newer == nil || l.newerBytes+size > most {
+		l.older, l.newer, l.newerBytes = l.newer, make(map[K]V), 0
 	}
-	ts.newer[moved], ts.newerBytes = t, ts.newerBytes+size
+	l.newer[key], l.newerBytes = value, l.newerBytes+size
 }

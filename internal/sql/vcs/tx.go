@@ -57,6 +57,8 @@ type Repo struct {
 	supplies  supplies
 	doubts    doubts
 	timeline  *repo.Timeline
+
+	summarizers summarizers
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
@@ -141,6 +143,8 @@ type Tx struct {
 	mayLackKeys bool
 	// walks are what its merges have read of history.
 	walks []*walk
+	// subscriptions are made by KeepUp.
+	subscriptions []*subscription
 }
 
 // Checkout is one revision of a database, as a transaction sees it.
@@ -170,6 +174,10 @@ func (r *Repo) newFiles() *edits.Files {
 func (t *Tx) Close() {
 	t.leavePlace()
 	t.releaseTurns()
+	for _, s := range t.subscriptions {
+		t.repo.summarizers.leave(s)
+	}
+	t.subscriptions = nil
 	t.forget()
 	t.files.Close()
 	if t.stage != nil {

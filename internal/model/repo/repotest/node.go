@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -29,6 +30,8 @@ type Node struct {
 	mu     sync.Mutex // orders writers
 	latest atomic.Pointer[snapshot]
 	faults atomic.Pointer[Faults]
+	// changed is raised after latest is replaced.
+	changed parallel.Signal
 }
 
 var _ repo.Node = (*Node)(nil)
@@ -62,6 +65,11 @@ func New(format chunk.Format) *Node {
 	n.latest.Store(&snapshot{refs: btree.NewG(16, byRef)})
 	n.faults.Store(&Faults{})
 	return n
+}
+
+func (n *Node) publish(next *snapshot) {
+	n.latest.Store(next)
+	n.changed.Raise()
 }
 
 // SetFaults replaces the node's faults.
@@ -132,7 +140,7 @@ func (n *Node) Prune() {
 	defer n.mu.Unlock()
 	next := *n.latest.Load()
 	next.events, next.oldest, next.prunedUntil = nil, next.head.Position, next.events[len(next.events)-1].Time
-	n.latest.Store(&next)
+	n.publish(&next)
 }
 
 // Collect removes a chunk, which nothing may reach.
@@ -153,7 +161,7 @@ func (n *Node) Resync(pruned, after reflog.Position) {
 		}
 	}
 	next.events, next.oldest = append(kept, jump), pruned
-	n.latest.Store(&next)
+	n.publish(&next)
 }
 
 // Promote begins a new epoch, which deletes the refs whose commits are said to be lost.
@@ -176,7 +184,7 @@ func (n *Node) Promote(lost ...reflog.LiveRef) error {
 			next.refs.Delete(live)
 		}
 		next.head, next.events = head, append(next.events, entry.Event())
-		n.latest.Store(&next)
+		n.publish(&next)
 	}
 	return err
 }
@@ -210,7 +218,7 @@ func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Gett
 			next.refs.ReplaceOrInsert(reflog.LiveRef{Ref: c.Ref, State: c.After()})
 		}
 	}
-	n.latest.Store(next)
+	n.publish(next)
 	return head.Position, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -18,6 +19,17 @@ type sequencer struct{ node *Node }
 func (s sequencer) Applied(context.Context, reflog.Position) (repo.View, error) {
 	s.node.open.Add(1)
 	return &view{snapshot: s.node.latest.Load(), node: s.node}, nil
+}
+
+func (s sequencer) Await(ctx context.Context, position reflog.Position) error {
+	for {
+		changed := s.node.changed.Next()
+		if s.node.latest.Load().head.Position >= position {
+			return nil
+		} else if err := parallel.Await(ctx, changed); err != nil {
+			return err
+		}
+	}
 }
 
 // Early declines, so that every view comes from Read, which tests can make fail.
