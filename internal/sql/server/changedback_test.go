@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -72,6 +73,10 @@ func TestAChangeThatWasUndoneStillClashes(t *testing.T) {
 		"a computed unique key": {
 			"INSERT INTO job (id, busy) VALUES (1, 1)", "INSERT INTO job (id, busy) VALUES (2, 1); UPDATE job SET busy = 0",
 			"INSERT INTO job (id, busy) VALUES (2, 0); DELETE FROM job",
+		},
+		"a key that was taken in another spelling and given up": {
+			"INSERT INTO word VALUES ('lock '); DELETE FROM word WHERE w = 'lock '", "INSERT INTO word VALUES ('LOCK')",
+			"INSERT INTO word VALUES ('locks')",
 		},
 		"a reset":            {write, undoneBy(10, reset), undoneBy(50, reset)},
 		"a revert":           {write, undoneBy(10, revert), undoneBy(50, revert)},
@@ -136,6 +141,110 @@ func TestAChangeThatWasUndoneStillClashes(t *testing.T) {
 						}
 					}
 					assert.Regexp(t, want, answer, "%s, %s, against voter %d", name, wayName, voter)
+				}
+			}
+		}
+	}
+}
+
+// Each side takes a value of a unique key, in its own row, and at least one gives it up again.
+func TestAValueOfAnyUniqueKeyIsHeldOnce(t *testing.T) {
+	long := func(end string) string { return "CONCAT('" + end + "', REPEAT('x', 3000))" }
+	const lenient = " COLLATE utf8mb4_general_ci"
+	keys := []struct{ definition, own, equal, other string }{
+		{"n VARCHAR(9), UNIQUE (n)", "'lock'", "'lock'", "'key'"},
+		{"n TEXT, UNIQUE (n)", "'lock'", "'lock'", "'key'"},
+		{"n TEXT, UNIQUE (n)", long("a"), long("a"), long("b")},
+		{"n TEXT, UNIQUE (n)", "REPEAT('x', 200)", "REPEAT('x', 200)", "REPEAT('x', 201)"},
+		{"n BLOB, UNIQUE (n)", long("a"), long("a"), long("b")},
+		{"n TEXT COLLATE utf8mb4_bin, UNIQUE (n)", "'lock'", "'lock '", "'locks'"},
+		{"n TEXT COLLATE utf8mb4_bin, UNIQUE (n)", "CONCAT(" + long("a") + ", ' ')", long("a"), long("b")},
+		{"n TEXT, UNIQUE (n(4))", "'lock1'", "'lock2'", "'loch'"},
+		{"n TEXT" + lenient + ", UNIQUE (n(8))", "'lock '", "'LOCK'", "'locks'"},
+		{"n VARCHAR(9)" + lenient + ", UNIQUE ((CONCAT(n, '')))", "'lock'", "'LÖCK '", "'locks'"},
+	}
+	const take, giveUp = "INSERT INTO u VALUES (%[1]d, %[2]s)", "; DELETE FROM u WHERE id = %[1]d"
+	orders := [][2]string{
+		{take, take + giveUp}, {take + "; SELECT COUNT(n) FROM u", take + giveUp}, {take + giveUp, take},
+		{take + giveUp, take + giveUp}, {take + "; UPDATE u SET n = NULL WHERE id = %[1]d", take},
+		{"SAVEPOINT s; " + take + "; ROLLBACK TO s", take},
+	}
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	a := server.withTable()
+	for voter, b := range []testClient{server.connect("db"), serve(t, Options{Node: node}).connect("db")} {
+		for _, key := range keys {
+			for _, order := range orders {
+				for value, want := range map[string]string{key.equal: "^error 1213", key.other: "^$"} {
+					a.must("ROLLBACK", "DROP TABLE IF EXISTS u", "CREATE TABLE u (id INT PRIMARY KEY, "+key.definition+")", "BEGIN")
+					a.mustAll(fmt.Sprintf(order[0], 1, key.own))
+					b.mustAll(fmt.Sprintf(order[1], 2, value))
+					assert.Regexp(t, want, a.ask("COMMIT"), "%s, %s, %q, against voter %d", key.definition, value, order, voter)
+				}
+			}
+		}
+	}
+}
+
+func TestAPrefixThatIsCutElsewhereIsHeldOnce(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	a, b := server.withTable(), server.connect("db")
+	a.must("CREATE TABLE u (id INT PRIMARY KEY, n TEXT COLLATE utf8mb4_0900_ai_ci, UNIQUE (n(4)))",
+		"BEGIN", "INSERT INTO u VALUES (1, 'lock')")
+	b.must("INSERT INTO u VALUES (2, 'löck')", "DELETE FROM u WHERE id = 2")
+	answer := a.ask("COMMIT")
+	knownbug.Open(t, "unique-prefix-held-twice", "1213", func(t require.TestingT) { assert.Contains(t, answer, "error 1213") })
+}
+
+// The transaction counts as the later of the two, and its rows are checked against the keys that there are then.
+func TestAForeignKeyThatIsAsItWasDoesNotClash(t *testing.T) {
+	const link, unlink = "ALTER TABLE c ADD CONSTRAINT f FOREIGN KEY (p) REFERENCES t (id)", "ALTER TABLE c DROP FOREIGN KEY f"
+	server := serve(t, Options{Node: newNode(t)})
+	a, b := server.withTable(), server.connect("db")
+	a.must("CREATE TABLE c (id INT PRIMARY KEY, p INT, KEY (p))", "BEGIN", "INSERT INTO c VALUES (1, 1)")
+	b.must(link, unlink)
+	a.must("COMMIT", link, "BEGIN", "INSERT INTO c VALUES (2, 2)")
+	b.must(unlink, "DELETE FROM t WHERE id = 2", link)
+	assert.Contains(t, a.ask("COMMIT"), "error 1213")
+	a.expect("SELECT p FROM c", "1")
+}
+
+// Long statements are prepared on other cores.
+func TestLongStatementsClashAsShortOnesDo(t *testing.T) {
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	a := server.withTable()
+	a.must("CREATE TABLE u (id INT PRIMARY KEY, n INT UNIQUE, v INT)", "INSERT INTO u VALUES "+manyRows(1, 1000, "(%d, %[1]d, 0)"),
+		"CALL dolt_tag('start')")
+	change := func(id int) string { return strings.ReplaceAll(setAndUnset(id), " r ", " u ") }
+	hold := func(id, n int) string {
+		return fmt.Sprintf("INSERT INTO u VALUES (%d, %d, 0); DELETE FROM u WHERE id = %[1]d", id, n)
+	}
+	for _, b := range []testClient{server.connect("db"), serve(t, Options{Node: node}).connect("db")} {
+		for _, rows := range []int{2, 900} {
+			insert, among := "INSERT INTO u VALUES "+manyRows(2001, rows, "(%d, %[1]d, 0)"), " WHERE id IN ("+manyRows(1, rows, "%d")+")"
+			upsert := func(row string) string {
+				return "INSERT INTO u VALUES " + manyRows(1, rows, row) + " ON DUPLICATE KEY UPDATE n = VALUES(n), v = VALUES(v)"
+			}
+			last, next := rows, rows+1
+			for i, c := range [][3]string{
+				{insert, hold(2000+last, 9999), hold(2000+next, 9999)},
+				{insert, hold(9999, 2000+last), hold(9999, 2000+next)},
+				{insert + "; DELETE FROM u WHERE id IN (" + manyRows(2001, rows, "%d") + ")", hold(9999, 2000+last), hold(9999, 2000+next)},
+				{"SAVEPOINT s; " + insert + "; ROLLBACK TO s", hold(9999, 2000+last), hold(9999, 2000+next)},
+				{"UPDATE u SET v = 1" + among, change(last), change(next)},
+				{"UPDATE u SET v = 0" + among, change(last), change(next)},
+				{"UPDATE u SET v = 1" + among + "; UPDATE u SET v = 0" + among, change(last), change(next)},
+				{"UPDATE u SET n = n + 2000" + among + "; UPDATE u SET n = n + 2000" + among, hold(9999, 2000+last), hold(9999, 2000+next)},
+				{upsert("(%d, %[1]d, 1)"), change(last), change(next)},
+				{upsert("(%d, %[1]d, 0)"), change(last), change(next)},
+				{upsert("(%d, -%[1]d, 0)") + "; " + upsert("(%d, %[1]d, 1)"), hold(9999, -last), hold(9999, -next)},
+			} {
+				for rival, want := range map[string]string{c[1]: "^error 1213", c[2]: "^$"} {
+					a.must("ROLLBACK", "CALL dolt_reset('--hard', 'start')", "BEGIN")
+					a.mustAll(c[0])
+					b.mustAll(rival)
+					assert.Regexp(t, want, a.ask("COMMIT"), "case %d with %d rows", i, rows)
 				}
 			}
 		}

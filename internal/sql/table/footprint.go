@@ -133,7 +133,7 @@ func (r *Root) checkRanges(ctx *sql.Context, name string, ranges map[string]KeyR
 			if !row.Exists() {
 				continue
 			}
-			inside, err := liesIn(ctx, ranges, to, coder, row)
+			inside, err := r.liesIn(ctx, ranges, to, coder, row)
 			if err != nil {
 				return err
 			}
@@ -147,7 +147,7 @@ func (r *Root) checkRanges(ctx *sql.Context, name string, ranges map[string]KeyR
 	return nil
 }
 
-func liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *coder, row layout.Row) (bool, error) {
+func (r *Root) liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *coder, row layout.Row) (bool, error) {
 	for name, keys := range ranges {
 		position := t.indexNamed(name)
 		if position < 0 || len(keys) > 0 && len(keys[0].Low)+len(keys[0].High) == 0 {
@@ -158,6 +158,11 @@ func liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *coder
 			var err error
 			if key, err = c.IndexKey(ctx, index, row, tuple.Tuple{}); err != nil {
 				return false, err
+			}
+		}
+		if goesByDigest(index) {
+			if digest, err := edits.DigestOf(ctx, &r.storage, index, key); err != nil || keys.contain(digest[:]) {
+				return true, err
 			}
 		}
 		// A search for a text is noted by its plain spelling, whichever spellings it found.

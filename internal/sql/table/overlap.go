@@ -63,17 +63,21 @@ func (c tableChange) differ(ctx context.Context, position int) (*tree.Differ, er
 	return tree.NewDiffer(ctx, before, after)
 }
 
-// entries finds a key of a unique index in both versions, in any spelling that takes no scan to find.
+// entries finds a key of a unique index in both versions, in any spelling. The index must not scatter equals.
 func (c tableChange) entries(ctx context.Context, position int, key tuple.Tuple) (was, is layout.Row, _ error) {
 	storage, index := &c.root.storage, c.to.index(position)
 	find := func(m edits.Map) (layout.Row, error) {
 		entry, err := m.Find(ctx, storage, index, key)
-		if err != nil || entry.Exists() || !edits.MayHaveTwins(index) || index.ScattersEquals || !spansSortKeys(index) {
+		if err != nil || entry.Exists() || !edits.MayHaveTwins(index) {
+			return entry, err
+		}
+		inline, err := edits.Inlined(ctx, storage, index, key)
+		if inline == nil {
 			return entry, err
 		}
 		searcher := edits.NewWriter(storage, index, m, 0)
 		defer searcher.Abandon()
-		return searcher.FindTwin(ctx, key, nil)
+		return searcher.FindTwin(ctx, inline, nil)
 	}
 	was, wasErr := find(c.from.maps[position])
 	is, isErr := find(c.to.maps[position])
@@ -97,13 +101,51 @@ func (o overlap) check(ctx *sql.Context) error {
 		return &ClashError{Clashes: []string{"table " + o.name + ": another transaction replaced it, or changed its schema"}}
 	}
 	for position := range o.own.to.maps {
-		if identifies(o.own.to.index(position)) {
-			if err := o.checkIndex(ctx, position); err != nil {
-				return err
-			}
+		var err error
+		if index := o.own.to.index(position); index.ScattersEquals {
+			err = o.checkDigests(ctx, position)
+		} else if identifies(index) {
+			err = o.checkIndex(ctx, position)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkDigests is for an index in which only a scan finds a value. It reads both changes whole.
+func (o overlap) checkDigests(ctx *sql.Context, position int) error {
+	theirs := map[edits.Digest]bool{}
+	err := o.rival.digests(ctx, position, func(digest edits.Digest, _ tree.Difference) error {
+		theirs[digest] = true
+		return nil
+	})
+	if err != nil || len(theirs) == 0 {
+		return err
+	}
+	return o.own.digests(ctx, position, func(digest edits.Digest, d tree.Difference) error {
+		if !theirs[digest] {
+			return nil
+		}
+		return o.clash(ctx, position, layout.Row{Key: d.From.Key}, layout.Row{Key: d.To.Key})
+	})
+}
+
+// digests visits the changed entries of a unique index that have no NULL.
+func (c tableChange) digests(ctx context.Context, position int, visit func(edits.Digest, tree.Difference) error) (failure error) {
+	index := c.to.index(position)
+	err := c.differences(ctx, position, func(d tree.Difference) bool {
+		if index.HasNull(d.Key()) {
+			return true
+		}
+		var digest edits.Digest
+		if digest, failure = edits.DigestOf(ctx, &c.root.storage, index, d.Key()); failure == nil {
+			failure = visit(digest, d)
+		}
+		return failure == nil
+	})
+	return cmp.Or(failure, err)
 }
 
 // checkIndex takes a key of each change by turns, until one has no more.
@@ -142,6 +184,12 @@ func (o overlap) checkKey(ctx *sql.Context, position int, key tuple.Tuple) error
 	if index.Primary && l.Keyless && copiesOf(is) > copiesOf(was) {
 		return nil
 	}
+	return o.clash(ctx, position, was, is)
+}
+
+// clash names the row that the transaction's own change of an entry belongs to.
+func (o overlap) clash(ctx *sql.Context, position int, was, is layout.Row) (err error) {
+	l, index := o.own.to.layout, o.own.to.index(position)
 	row, holder, what := is, o.own.to, "it"
 	if !row.Exists() {
 		row, holder = was, o.own.from

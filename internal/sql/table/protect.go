@@ -27,7 +27,7 @@ const (
 // protection gathers a Root's footprint. Like a lock, an entry outlasts a rollback to a savepoint.
 type protection struct {
 	rangeSet
-	// undoable has the rows that were written since the first savepoint.
+	// undoable has the rows that were written, and the unique values that were taken, since the first savepoint.
 	undoable rangeSet
 	// undone is set once a written row is no longer in the edits. It must be checked even if no edit is left.
 	undone bool
@@ -115,9 +115,11 @@ func (r *Root) Guards() bool { return r.protection.locked }
 func (r *Root) ProtectUndoable() {
 	p := &r.protection
 	for table, indexes := range p.undoable.ranges {
-		for _, keys := range indexes[layout.PrimaryName] {
-			p.add(table, layout.PrimaryName, keys)
-			p.undone = true
+		for index, ranges := range indexes {
+			for _, keys := range ranges {
+				p.add(table, index, keys)
+				p.undone = true
+			}
 		}
 	}
 	p.undoable = rangeSet{}
@@ -221,9 +223,10 @@ func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout
 		r.protection.lastRead.index = nil
 	}
 	r.protection.marks.noteWrite(name, l.Primary, key)
-	// Copies that two transactions add to a table without a key do not clash.
-	if mayUndo := r.store.MayUndo; mayUndo != nil && *mayUndo && (!l.Keyless || copiesOf(after) < copiesOf(before)) {
-		r.protection.undoable.addRow(name, l.Primary, key)
+	if mayUndo := r.store.MayUndo; mayUndo != nil && *mayUndo {
+		if err := r.protection.noteUndoable(ctx, w, key, before, after); err != nil {
+			return err
+		}
 	}
 	written := r.protection.written[name]
 	if written == nil || written.layout.ID != l.ID {
@@ -249,7 +252,9 @@ func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout
 		}
 	}
 	if before.Exists() && !sameRow(original, before) {
-		r.protection.keepPassingValues(w, original, before)
+		if err := r.protection.keepPassingValues(ctx, w, original, before); err != nil {
+			return err
+		}
 	}
 	// Without a key, a removed copy is hidden among those that the transaction has added.
 	hidden := l.Keyless && original.Exists() && copiesOf(original) < copiesOf(after) && copiesOf(after) < copiesOf(before)
@@ -265,14 +270,32 @@ func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout
 
 // keepPassingValues protects the values of unique keys that the transaction gave to a row, and now takes from it again.
 // Its edits will not show them. The writer has prepared the row's entries.
-func (p *protection) keepPassingValues(w *writer, original, before layout.Row) {
+func (p *protection) keepPassingValues(ctx context.Context, w *writer, original, before layout.Row) error {
 	for _, ix := range w.indexes {
 		leaves := len(ix.before) > 0 && !bytes.Equal(ix.before, ix.after)
-		if leaves && ix.index.Unique && spansSortKeys(ix.index) && !ix.index.HasNull(ix.before) &&
-			!keepsEntry(w.table.layout, ix.index, original, before) {
-			p.addPrefix(w.name, ix.index, len(ix.index.Declared), ix.before)
+		if leaves && ix.index.Unique && !keepsEntry(w.table.layout, ix.index, original, before) {
+			if err := p.addValue(ctx, w, ix.index, ix.before); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+// noteUndoable notes the row of a write that a client may roll back, and the values of unique keys that it takes.
+func (p *protection) noteUndoable(ctx context.Context, w *writer, key tuple.Tuple, before, after layout.Row) error {
+	// Copies that two transactions add to a table without a key do not clash.
+	if l := w.table.layout; !l.Keyless || copiesOf(after) < copiesOf(before) {
+		p.undoable.addRow(w.name, l.Primary, key)
+	}
+	for _, ix := range w.indexes {
+		if after.Exists() && ix.index.Unique && len(ix.after) > 0 && !bytes.Equal(ix.before, ix.after) {
+			if err := p.undoable.addValue(ctx, w, ix.index, ix.after); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // protectReplace is protectWrite for a change that may give the row another key.

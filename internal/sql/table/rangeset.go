@@ -1,6 +1,8 @@
 package table
 
 import (
+	"context"
+
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -68,8 +70,27 @@ func (p *rangeSet) addRow(table string, primary *layout.Index, key tuple.Tuple) 
 		p.addTable(table)
 		return
 	}
-	sortKey := primary.Order.AppendSortKey(make([]byte, 0, usualSortKey), key)
+	sortKey := primary.Order.AppendSortKey(make([]byte, 0, usualSortKey), edits.Plain(primary, len(primary.Fields), key))
 	p.add(table, layout.PrimaryName, keysBetween(sortKey, sortKey))
+}
+
+// addValue adds the rows that have the value of an entry in a unique index, unless that has a NULL.
+func (p *rangeSet) addValue(ctx context.Context, w *writer, index *layout.Index, entry tuple.Tuple) error {
+	var value []byte
+	switch count := len(index.Declared); {
+	case index.HasNull(entry):
+		return nil
+	case goesByDigest(index):
+		digest, err := edits.DigestOf(ctx, w.storage, index, entry)
+		if err != nil {
+			return err
+		}
+		value = digest[:]
+	default:
+		value = index.Order[:count].AppendSortKey(nil, edits.Plain(index, count, entry))
+	}
+	p.add(w.name, index.Name, keysBetween(value, value))
+	return nil
 }
 
 // spansSortKeys reports whether the spans of an index are ranges of its sort keys.

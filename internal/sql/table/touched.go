@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -21,7 +22,7 @@ type Touched []TouchedKeys
 // TouchedKeys are those of one index.
 type TouchedKeys struct {
 	Table, Index string
-	// Keys are sort keys in order, cut as the edges of a KeyRange are. Nil stands for all.
+	// Keys are in order. They are sort keys, cut as the edges of a KeyRange are, unless the index goesByDigest. Nil stands for all.
 	Keys [][]byte
 }
 
@@ -86,16 +87,21 @@ func (t Touched) MayLieIn(f Footprint) bool {
 	return false
 }
 
-// identifies picks the indexes in which two changes of one key clash. Secondary keys in blobs may be unreadable.
-func identifies(index *layout.Index) bool {
-	return index.Primary || index.Unique && !index.HasLargeField
+// identifies picks the indexes in which two changes of one key clash.
+func identifies(index *layout.Index) bool { return index.Primary || index.Unique }
+
+// goesByDigest picks the unique indexes whose sort keys do not show which values are equal. A Touched has the digests
+// of their values in place of sort keys, and a Footprint may have both.
+func goesByDigest(index *layout.Index) bool {
+	return index.Unique && !index.Primary && (index.HasLargeField || index.ScattersEquals)
 }
 
 // keyGatherer makes the TouchedKeys of an index.
 type keyGatherer struct {
-	index *layout.Index
-	keys  [][]byte
-	all   bool
+	index   *layout.Index
+	storage *edits.Storage
+	keys    [][]byte
+	all     bool
 	// arena has the bytes of the latest keys.
 	arena []byte
 }
@@ -118,11 +124,18 @@ func (g *keyGatherer) add(key tuple.Tuple, fields int) bool {
 }
 
 // addIdentity takes as much of a key as two entries of a unique index may not share.
-func (g *keyGatherer) addIdentity(key tuple.Tuple) bool {
-	if g.index.Primary {
+func (g *keyGatherer) addIdentity(ctx context.Context, key tuple.Tuple) bool {
+	switch {
+	case g.index.Primary:
 		return g.add(key, len(g.index.Fields))
+	case g.index.HasNull(key):
+		return true
+	case !goesByDigest(g.index):
+		return g.add(key, len(g.index.Declared))
 	}
-	return g.index.HasNull(key) || g.add(key, len(g.index.Declared))
+	digest, err := edits.DigestOf(ctx, g.storage, g.index, key)
+	g.keys, g.all = append(g.keys, digest[:]), err != nil || len(g.keys) >= maxTouchedKeys
+	return !g.all
 }
 
 func (g *keyGatherer) appendTo(list []TouchedKeys, table string) []TouchedKeys {
@@ -140,8 +153,8 @@ func (e *RowEdits) Touched(ctx context.Context) (touched Touched, _ error) {
 	for name := range e.bases {
 		edited := e.root.changed[name]
 		for i, m := range edited.maps {
-			if g := (keyGatherer{index: edited.index(i)}); identifies(g.index) && m.Pending() > 0 {
-				if err := m.EditedKeys(ctx, g.addIdentity); err != nil {
+			if g := (keyGatherer{index: edited.index(i), storage: &e.root.storage}); identifies(g.index) && m.Pending() > 0 {
+				if err := m.EditedKeys(ctx, func(key tuple.Tuple) bool { return g.addIdentity(ctx, key) }); err != nil {
 					return nil, err
 				}
 				touched = g.appendTo(touched, name)
@@ -155,8 +168,11 @@ func (e *RowEdits) Touched(ctx context.Context) (touched Touched, _ error) {
 func TouchedBy(ctx context.Context, store Store, step Step) (Touched, error) {
 	return listKeys(ctx, store, step, func(list []TouchedKeys, name string, c tableChange) (_ []TouchedKeys, err error) {
 		for i := 0; i < len(c.to.maps) && err == nil; i++ {
-			if g := (keyGatherer{index: c.to.index(i)}); identifies(g.index) {
-				err = c.differences(ctx, i, func(d tree.Difference) bool { return g.addIdentity(d.Key()) })
+			if g := (keyGatherer{index: c.to.index(i), storage: &c.root.storage}); identifies(g.index) {
+				err = c.differences(ctx, i, func(d tree.Difference) bool { return g.addIdentity(ctx, d.Key()) })
+				if goesByDigest(g.index) && chunk.IsMissing(err) { // Dolt may have left out the blobs of secondary keys
+					g.all, err = true, nil
+				}
 				list = g.appendTo(list, name)
 			}
 		}
@@ -172,7 +188,7 @@ func WhereaboutsOf(ctx *sql.Context, store Store, step Step) (Whereabouts, error
 	return listKeys(ctx, store, step, func(list []TouchedKeys, name string, c tableChange) ([]TouchedKeys, error) {
 		coder, gatherers := newCoder(c.to.layout, name, &c.root.storage), make([]keyGatherer, len(c.to.maps))
 		for i := range gatherers {
-			gatherers[i] = keyGatherer{index: c.to.index(i), all: !spansSortKeys(c.to.index(i))}
+			gatherers[i] = keyGatherer{index: c.to.index(i), all: !spansSortKeys(c.to.index(i)) || goesByDigest(c.to.index(i))}
 		}
 		err := c.differences(ctx, 0, func(d tree.Difference) bool {
 			for _, entry := range []tree.Entry{d.From, d.To} {
@@ -183,7 +199,7 @@ func WhereaboutsOf(ctx *sql.Context, store Store, step Step) (Whereabouts, error
 					}
 				}
 			}
-			return gatherers[0].addIdentity(d.Key())
+			return gatherers[0].addIdentity(ctx, d.Key())
 		})
 		for _, g := range gatherers {
 			list = g.appendTo(list, name)

@@ -12,7 +12,7 @@ import (
 )
 
 // checkDefinitions follows the move of a draft's edits to head. It fails with a clash if, since the transaction read its
-// branch, a table that it used has had other foreign keys, or was redefined, even if it looks the same again.
+// branch, a table that it used has got other foreign keys, or was redefined, even if it looks the same again.
 func (r *Repo) checkDefinitions(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	// A merge follows history by its own rules, and an ALTER TABLE is as if it had run on head.
 	if head.Addr == d.Read.Target || d.Merge != nil || d.alteration != nil {

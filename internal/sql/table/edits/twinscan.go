@@ -8,6 +8,8 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -24,21 +26,25 @@ type reading struct {
 	value, place []byte
 }
 
-func (w *Writer) read(ctx context.Context, key tuple.Tuple) (r reading, _ error) {
+func (w *Writer) read(ctx context.Context, key tuple.Tuple) (reading, error) {
+	return read(ctx, w.storage, w.index, key)
+}
+
+func read(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (r reading, _ error) {
 	if len(key) == 0 {
 		return r, nil
 	}
-	for i, part := range w.index.Fields[:identifying(w.index)] {
-		field, err := part.Inline(ctx, w.storage, key.Field(i))
+	for i, part := range index.Fields[:identifying(index)] {
+		field, err := part.Inline(ctx, storage, key.Field(i))
 		if err != nil {
 			return r, err
 		}
-		r.place = w.index.Order[i].AppendSortKey(r.place, field)
+		r.place = index.Order[i].AppendSortKey(r.place, field)
 		if field == nil || !scalar.IsLenient(part.Compared) && !scalar.IsLenient(part.Codec.Type) {
-			r.value = w.index.Order[i].AppendSortKey(r.value, field)
+			r.value = index.Order[i].AppendSortKey(r.value, field)
 			continue
 		}
-		text, err := part.Codec.Content(ctx, w.storage, field)
+		text, err := part.Codec.Content(ctx, storage, field)
 		if err != nil {
 			return r, err
 		}
@@ -46,6 +52,27 @@ func (w *Writer) read(ctx context.Context, key tuple.Tuple) (r reading, _ error)
 		r.value = append(binary.AppendUvarint(r.value, uint64(len(weights))+1), weights...) // NULL has the 0
 	}
 	return r, ctx.Err()
+}
+
+// Digest is the same for the keys of a unique index that SQL calls equal, and for no others.
+type Digest [16]byte
+
+// DigestOf reads the blobs of a key.
+func DigestOf(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (Digest, error) {
+	r, err := read(ctx, storage, index, key)
+	return xxh3.Hash128(r.value).Bytes(), err
+}
+
+// Inlined gives the declared fields of a stored key as a writer has them. It is nil if they are too long for a key.
+func Inlined(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (_ tuple.Tuple, err error) {
+	fields := leadingFields(key, identifying(index))
+	for i := 0; i < len(fields) && err == nil; i++ {
+		fields[i], err = index.Fields[i].Inline(ctx, storage, fields[i])
+	}
+	if err != nil || tuple.Size(fields) > tuple.MaxSize {
+		return nil, err
+	}
+	return tuple.Append(nil, fields...), nil
 }
 
 // AreEqual reports whether SQL calls the declared fields of two keys equal.
