@@ -46,8 +46,43 @@ one transaction, in three runs.
 | `COMMIT` after 10,000 unrelated commits of this voter | 0.7, 0.5, 0.7 ms | 9.7, 7.1, 7.3 ms |
 | The same, if no voter that is asked knows their keys | 1.2, 0.9, 0.8 ms | 387, 358, 259 ms |
 
-The last two grow with the commits between, but no other writer waits for that. The last is paid once by a voter, for all its
-transactions. It is the case of rivals that wrote through another voter that does not lead, and of a new leader.
+The last two grew with the commits between, which the summaries below have mended. The last is the case of rivals that wrote through
+another voter that does not lead, and of a new leader.
+
+## Summaries
+
+Somebody must compare the trees of each commit whose keys the voter does not know, about 35 µs each. No record that is filled at
+`COMMIT`, or by the voter's own writers, can spare that. So it is done while the transaction is open. Only the last option was built.
+
+- **The last position of each table and hashed key, in a fixed array.** One look for each key. But it cannot answer for a range, and with 2^16
+  slots, 10,000 other rows give a false hit to 14% of keys, and so to nearly every changeset.
+- **Summaries that writers make as they commit.** They lack other voters' commits, and every 4,096th writer would sort 4,096 keys.
+- **Summaries that every voter makes all the time.** Each commit would cost 35 µs more on each voter, mostly for nobody.
+- **Summaries in the background, only while a transaction is 50 ms old and may write.** One goroutine for each branch joins the sorted
+  keys and the lock marks of windows of 64, 512, 4,096, 32,768 and 262,144 positions. They answer for ranges too, by the code that
+  judges one move. A short transaction pays for a timer, and an autocommit statement for nothing.
+
+A check takes the longest window that rules its draft out, and walks only a shortest one that does not, and the 63 positions at most since
+the last. A list of keys over 512 KiB stands for its whole index, and each level keeps 4 to 8 MiB. The search of the log for
+[locks on written rows](../internal/sql/vcs/lockmarks.go) uses the same summaries. A voter that has them checks before it asks the leader.
+
+`BenchmarkRivals`, on three cores that a full test run shared. Old and new ran alternately.
+
+| | Before | After |
+|---|---|---|
+| `COMMIT` after 10,000 unrelated commits of this voter | 12, 16, 15 ms | 0.9, 1.0, 1.4 ms |
+| The same, of another voter | 464, 355, 465 ms | 3.5, 1.8, 2.3 ms |
+| One row, autocommit, 32 writers, seven runs | 432 to 494 µs | 464 to 555 µs |
+| The same between `BEGIN` and `COMMIT` | 568 to 727 µs | 599 to 707 µs |
+
+`TestUnrelatedCommitsDoNotAddToTheCostOfACommit` counts the entries and chunks that a commit reads, and
+`TestSummariesRuleOutManyMovesInFewSteps` the summaries: at most 40 for a million commits to other tables, and 100 for 100,000 to other rows.
+
+Bounded memory cannot tell a row from any number of others. Commits to the transaction's own tables are still walked:
+
+- beyond the last 100,000 to 200,000 distinct keys, or where 64 positions have over 13,000;
+- if it has written over 4,096 rows of the table, or a rival has;
+- if it locks by a secondary index, for the commits from before its first such lock.
 
 ## What each step gained
 
@@ -67,5 +102,7 @@ Each of these leaves the branch as if the transaction had run alone after the ot
 - A change and its undoing within one merge, fast-forward or push. The branch never had the changed row.
 - A commit that a reset took off the branch again, if the voter's log has been pruned or has jumped past both. Also one that was made and
   reset between a transaction's check and its entry, since the log compares only heads.
+- A foreign key that was added and dropped again, or dropped and added as it was. The rows that it changed meanwhile do clash, and a
+  replay checks the transaction's rows against the keys of the head. So no row can be wrong, and the manual was corrected.
 - Under `LOCK TABLES`, a table that was changed and restored between two of the holder's transactions.
 - On a follower, a transaction that only locks. It writes nothing, and is still compared with the head.

@@ -22,8 +22,16 @@ unique index whose keys are not in blobs, and looks for the twins of a key.
 
 **Cost.** One range for each such value. A row that is written once adds none.
 
-**Left.** These do not clash. The committed data still has no duplicate.
+**A second pass** mended the rest of the kind. These had not clashed either:
 
-- A value that the transaction itself took and gave up, if the key is on a prefix, or if `ROLLBACK TO SAVEPOINT` gave it up.
-- A value that either side took and gave up, if the key is on a whole `TEXT` or `BLOB` column, which MySQL does not allow.
-- A twin of the value, if the key is on a prefix or its order does not lead to twins.
+- A value of a key on a whole `TEXT` or `BLOB`, or on an expression whose order does not lead to equal values. Their sort keys do not
+  show what is equal, so a digest of the value as SQL compares it stands in for the sort key. Unlike a cut key, it also tells long texts
+  apart that begin alike. Where only a scan finds a value, both changes are read whole, but only once their digests have met.
+- A value that the transaction itself gave up in a key on a prefix, and a twin in such a key. The entry now serves as in any other key.
+- A value that `ROLLBACK TO SAVEPOINT` gave up. After a first savepoint, each value that is taken is noted beside its row.
+- A primary key that the transaction took as `'lock '` and gave up, against a rival's `'LOCK'`. A row is now protected by its plain spelling.
+
+`TestAValueOfAnyUniqueKeyIsHeldOnce` has ten keys in six orders, each with an equal and another value. `TestLongStatementsClashAsShortOnesDo`
+repeats the cases with 900 rows in a statement.
+
+**Left.** [A prefix whose equal spellings are cut at different characters.](unique-prefix-held-twice.md)
