@@ -159,6 +159,9 @@ func (f *Follower) discover() {
 		tooFew := 1+len(f.feeds.extra) < wanted && onTrial == 0
 		f.dial(maxOnTrial-onTrial, f.isRelay(), func(u *upstream) bool {
 			d := u.found
+			if p := f.parent.upstream; d.isVoter && f.shortCut.upstream == nil && p != nil && len(p.offer.Route.Path) > 1 {
+				return true
+			}
 			if d.wasSound {
 				return tooFew && !f.isBeyondHome(d.shortestTrip) || f.now-d.usedAt >= surveyInterval
 			}
