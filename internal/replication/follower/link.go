@@ -96,11 +96,20 @@ func (l *link) drain(ctx context.Context) {
 	}
 }
 
-var redialPauses = backoff.Range{Shortest: 20 * time.Millisecond, Longest: 500 * time.Millisecond}
+// redialPauses are longer for an upstream that the node does not list: every relay waits for a voter that is down.
+func (l *link) redialPauses() backoff.Range {
+	l.f.mu.Lock()
+	defer l.f.mu.Unlock()
+	pauses := backoff.Range{Shortest: 20 * time.Millisecond, Longest: 2 * time.Second}
+	if slices.Contains(l.f.opts.Upstreams, l.address) {
+		pauses.Longest = 500 * time.Millisecond
+	}
+	return pauses
+}
 
 func (l *link) run(ctx context.Context) {
 	var conn *peer.Conn
-	for wait := redialPauses.Shortest; ; wait = redialPauses.After(wait) {
+	for wait := l.redialPauses().Shortest; ; wait = l.redialPauses().After(wait) {
 		began := time.Now()
 		var err error
 		if conn == nil {
@@ -115,7 +124,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		l.f.tell(func(now time.Duration) { l.f.core.Disconnected(now, l.address, l.problem(err)) })
 		if time.Since(began) > time.Second {
-			wait = redialPauses.Shortest
+			wait = l.redialPauses().Shortest
 		}
 		if !parallel.Sleep(ctx, wait/2+rand.N(wait/2)) {
 			return

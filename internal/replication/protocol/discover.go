@@ -27,10 +27,12 @@ const (
 	trialFor   = 4 * time.Second
 	// answerWithin is how long a replica waits for its first choice among the far distributors.
 	answerWithin = 500 * time.Millisecond
-	// restFor is the least time before a distributor that was dropped is dialled again.
+	// restFor is the least time before a distributor that was dropped is dialled again, unless as a standby.
 	restFor = 4 * time.Second
-	// surveyInterval is how often each distributor is measured again. One that was not sound is tried sooner.
-	surveyInterval = 20 * time.Minute
+	// surveyInterval is how often each distributor is measured again. One that was not sound is tried sooner. A relay
+	// also repeats its first trials, from secondLookAfter on, since the other end may have been under load.
+	surveyInterval  = 20 * time.Minute
+	secondLookAfter = time.Minute
 )
 
 // Distributor is a voter or a relay, which any follower may use.
@@ -49,18 +51,53 @@ type discovery struct {
 	// borrowing says that the listed upstreams have been unsound for too long.
 	borrowing bool
 	// known has the distributors that were ever dialled, by address.
-	known map[string]*discovered
+	known    map[string]*discovered
+	standbys standbys
 }
 
 // discovered is what a follower knows of a distributor that it does not list. It is kept after the link is closed.
 type discovered struct {
 	isVoter bool
-	// usedAt is when the distributor was last dialled, or last served as a feed or as the parent.
+	// usedAt is when the distributor was last dialled, or last served as a feed, a standby or the parent.
 	usedAt time.Duration
 	// shortestTrip is that of all its trials, and wasSound describes the last.
 	shortestTrip time.Duration
 	wasSound     bool
-	retry        backoff.Backoff
+	// leastDelay is the least delay that it has had while it was sound, or zero.
+	leastDelay time.Duration
+	// strain is that of the parent at the end of the trial that counts.
+	strain time.Duration
+	// retry ends when the next trial is due.
+	retry backoff.Backoff
+}
+
+// strain is how long entries take by way of a parent just now. Load on the node or on its line raises it, so it tells under
+// what load another link was measured.
+func (p *parent) strain(now time.Duration) time.Duration {
+	if p.upstream == nil || p.unsoundAt == now {
+		return surveyInterval // more than any that is measured
+	}
+	return p.delay() + p.lateness
+}
+
+// wasTriedUnderLoad reports whether the strain has clearly fallen since the trial, which then says nothing.
+func (d *discovered) wasTriedUnderLoad(strain time.Duration) bool { return !closeTo(d.strain, strain) }
+
+// endTrial notes the result, and when to try again. Of sound trials in a row the calmest counts, so noise repeats only a few.
+func (d *discovered) endTrial(now, strain time.Duration, isSound, byRelay bool) {
+	if d.wasTriedUnderLoad(strain) || isSound != d.wasSound {
+		d.retry = backoff.Backoff{}
+	}
+	if !d.wasSound || !isSound || strain < d.strain {
+		d.strain = strain
+	}
+	pauses := pausesUpTo(surveyInterval)
+	if d.wasSound = isSound; isSound && byRelay {
+		pauses.Shortest = secondLookAfter
+	} else if isSound {
+		pauses.Shortest = surveyInterval
+	}
+	d.retry.Begin(now, pauses)
 }
 
 // Addresses lists the upstreams that the host should keep links to.
@@ -101,6 +138,7 @@ func (f *Follower) noteSoundness() {
 			state.listedSoundAt, state.anySoundAt = f.now, f.now
 		default:
 			state.anySoundAt = f.now
+			u.found.leastDelay = min(cmp.Or(u.found.leastDelay, u.delay()), u.delay())
 		}
 	}
 	state.borrowing = state.listedSoundAt < f.now && f.now-state.listedSoundAt >= f.patience()
@@ -124,21 +162,28 @@ func (f *Follower) patience() time.Duration {
 
 // discover drops the unlisted upstreams whose trial has ended without their being used, and dials others.
 func (f *Follower) discover() {
-	onTrial, listedSound := 0, 0
+	standbys, wanted := &f.discovery.standbys, f.wantedFeeds()
+	if !f.isRelay() || !f.config.Settings.Discover || wanted == 1 || f.outlived != nil {
+		standbys.addresses = nil
+	} else if f.now-standbys.chosenAt >= TickInterval && f.parent.upstream != nil && f.position() != 0 && f.freshness.Settled != 0 {
+		standbys.choose(f.now, &f.discovery, f.quickestDelay())
+		f.dial(len(standbys.addresses), true, standbys.has)
+	}
+	onTrial, listedSound, strain := 0, 0, f.parent.strain(f.now)
 	f.upstreams = slices.DeleteFunc(f.upstreams, func(u *upstream) bool {
 		switch {
 		case u.listed():
 			if f.isSound(u) {
 				listedSound++
 			}
-		case u == f.parent.upstream || slices.Contains(f.feeds.extra, u) || u.heard() && f.isMeetingPlace(u):
-			u.found.usedAt = f.now
+		case u == f.parent.upstream || f.feeds.has(u) || standbys.has(u) || u.heard() && f.isMeetingPlace(u):
+			u.found.usedAt, u.found.wasSound, u.found.retry = f.now, false, backoff.Backoff{} // earlier trials no longer count
 		case f.now-u.found.usedAt < trialFor:
 			onTrial++
 		default:
 			// A trial says nothing of an upstream that could not have been a feed, as while this node takes a snapshot.
-			u.found.shortestTrip, u.found.wasSound = u.shortestTrip, f.isSound(u) && f.useOf(u) == forEverything
-			u.found.retry.Begin(f.now, pausesUpTo(surveyInterval))
+			u.found.endTrial(f.now, strain, f.isSound(u) && f.useOf(u) == forEverything, f.isRelay())
+			u.found.shortestTrip = u.shortestTrip
 			return true
 		}
 		return false
@@ -146,7 +191,7 @@ func (f *Follower) discover() {
 	if !f.config.Settings.Discover || f.outlived != nil {
 		return
 	}
-	unsoundFor, wanted := f.now-f.discovery.anySoundAt, f.wantedFeeds()
+	unsoundFor := f.now - f.discovery.anySoundAt
 	switch {
 	case f.discovery.borrowing && unsoundFor > 0:
 		votersToo := f.isRelay() || unsoundFor >= f.patience()+votersAfter
@@ -159,13 +204,7 @@ func (f *Follower) discover() {
 		tooFew := 1+len(f.feeds.extra) < wanted && onTrial == 0
 		f.dial(maxOnTrial-onTrial, f.isRelay(), func(u *upstream) bool {
 			d := u.found
-			if p := f.parent.upstream; d.isVoter && f.shortCut.upstream == nil && p != nil && len(p.offer.Route.Path) > 1 {
-				return true
-			}
-			if d.wasSound {
-				return tooFew && !f.isBeyondHome(d.shortestTrip) || f.now-d.usedAt >= surveyInterval
-			}
-			return f.now >= d.retry.Until()
+			return f.now >= d.retry.Until() || d.wasTriedUnderLoad(strain) || d.wasSound && tooFew && !f.isBeyondHome(d.shortestTrip)
 		})
 	}
 	if f.borrowsFromAfar() {
@@ -192,7 +231,8 @@ func (f *Follower) dial(count int, votersToo bool, due func(*upstream) bool) {
 	for _, distributor := range f.discovery.distributors {
 		d, isVoter := f.discovery.known[distributor.Address], distributor.Role == status.Primary
 		linked := func(u *upstream) bool { return u.name == distributor.Name || u.address == distributor.Address }
-		if count <= 0 || isVoter && !votersToo || d != nil && f.now-d.usedAt < trialFor+restFor ||
+		rests := d != nil && f.now-d.usedAt < trialFor+restFor && !slices.Contains(f.discovery.standbys.addresses, distributor.Address)
+		if count <= 0 || isVoter && !votersToo || rests ||
 			distributor.Name == self || f.rules.Forgets(distributor.Name) || slices.ContainsFunc(f.upstreams, linked) {
 			continue
 		}

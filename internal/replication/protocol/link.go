@@ -34,7 +34,8 @@ type Up struct {
 	Receipt *Receipt `cbor:",omitempty"`
 	// Probe is a reading of the follower's clock. The upstream echoes it in an Offer, which measures the round trip.
 	Probe time.Duration `cbor:",omitempty"`
-	// Far goes with a Probe, and says that the link leads into another region. Offers then come only as heartbeats.
+	// Far goes with a Probe, and says that the link leads into another region, or is an unused standby. Offers then come
+	// only as heartbeats.
 	Far bool `cbor:",omitempty"`
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -20,8 +19,35 @@ type shortCut struct {
 	*upstream
 	// broughtAt is when it last brought the next entry.
 	broughtAt time.Duration
-	// failed keeps the relay on the listed tree after a short cut has fallen behind.
-	failed backoff.Backoff
+	// failed keeps the relay on the listed tree after a short cut has fallen behind. left is that short cut.
+	failed abstention
+	left   *upstream
+}
+
+// judge begins an abstention if the present short cut has kept the node waiting for an entry that the parent has. Only one
+// that was still sending may be too narrow, and so fail again. One that was silent has had a mishap, and those do not add up.
+func (s *shortCut) judge(now, waited time.Duration, inLongRecord bool) {
+	isIdle := min(waited, now-s.broughtAt) >= overdueAfter+s.roundTrip()
+	if !isIdle && waited < lateAfter {
+		return
+	}
+	if isIdle && !inLongRecord {
+		s.failed = abstention{}
+	}
+	s.left = s.upstream
+	s.failed.begin(now)
+}
+
+// watchLeft ends an abstention early, if the short cut that was left is late without its load, or the tree is no better.
+func (s *shortCut) watchLeft(now time.Duration, nodeIsLate bool) {
+	u := s.left
+	if u == nil {
+		return
+	}
+	if u.offer.Subscription != u.subscription.number {
+		s.failed.excuse(now) // what it had queued is still coming
+	}
+	s.failed.watch(now, nodeIsLate || u.lateness >= crowdedAfter || u.unsoundAt == now)
 }
 
 // ShortCut returns the address of the relay's short cut, or nothing.
@@ -45,24 +71,24 @@ func (f *Follower) supplier() *upstream {
 func (f *Follower) chooseShortCut() {
 	state, parent := &f.shortCut, f.parent.upstream
 	present := state.upstream
-	if state.upstream = nil; parent == nil || !f.isRelay() || !f.config.Settings.Discover {
+	if parent == nil || !f.isRelay() || !f.config.Settings.Discover {
+		state.upstream = nil
 		return
 	}
-	waited := parent.waited(f.now, f.Received())
 	if present != nil {
 		f.parent.relievedAt = f.now
-		idle := min(waited, f.now-state.broughtAt)
-		if idle >= overdueAfter+present.roundTrip() || waited >= lateAfter {
-			state.failed.Begin(f.now, pausesUpTo(surveyInterval))
-		}
+		state.judge(f.now, parent.waited(f.now, f.Received()), f.host.Unread(present.address) > longMessage)
 	}
+	state.watchLeft(f.now, f.isLate())
 	pool := slices.DeleteFunc(slices.Clone(f.feeds.extra), func(u *upstream) bool {
 		if u == present {
 			return u.delay()+leastSaving >= parent.delay()
 		}
-		return closeTo(parent.delay(), u.delay()) || !f.isSteady(u) || f.lag() >= crowdedAfter
+		// That it is avoided as a parent does not count. If it is still too slow, it will fail as a short cut too.
+		isSteady := f.now-max(u.unsoundAt, u.trailedAt) >= steadyFor && f.now >= u.turnAt
+		return closeTo(parent.delay(), u.delay()) || !isSteady || f.lag() >= crowdedAfter
 	})
-	if len(pool) > 0 && f.now >= state.failed.Until() {
+	if state.upstream = nil; len(pool) > 0 && !state.failed.holds(f.now) {
 		pool = nearTheLeast(f.leadingToVoters(pool), (*upstream).delay)
 		state.upstream = preferring(pool, func(u *upstream) bool { return u == present })[0]
 	}

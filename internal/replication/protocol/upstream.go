@@ -22,6 +22,8 @@ const (
 	// The round trip of a link is measured with each of its first offers, and then once in probeInterval.
 	firstProbes   = 4
 	probeInterval = 5 * time.Second
+	// A relay also probes in between, so that it soon sees a queue gone.
+	relayProbeInterval = time.Second
 	// unmeasured stands for the round trip of a link that has not answered a probe, so that it ranks last.
 	unmeasured = time.Second
 )
@@ -63,6 +65,8 @@ type connection struct {
 	ahead []sighting
 	// advancedAt is when it was last seen to have a later head than before.
 	advancedAt time.Duration
+	// trailedAt is when it last offered an earlier head than the parent already had.
+	trailedAt time.Duration
 	// lostAt is when the Lost of its route last changed.
 	lostAt time.Duration
 
@@ -70,7 +74,9 @@ type connection struct {
 	// last offer's difference exceeded it, and so how long that offer was delayed.
 	clockGap, lateness time.Duration
 	// measured is the smoothed round trip, or zero.
-	measured, probedAt time.Duration
+	measured time.Duration
+	// probedAt is the time of the last probe, and fullProbeAt that of the last whose answer may raise measured.
+	probedAt, fullProbeAt time.Duration
 
 	subscription subscription
 	pickup       pickup
@@ -156,7 +162,10 @@ func (u *upstream) measure(now time.Duration, offer Offer) {
 		if u.measured == 0 {
 			u.measured = sample
 		}
-		u.measured = min(sample, u.measured+u.measured/16+100*time.Microsecond)
+		if offer.Echo <= u.fullProbeAt {
+			u.measured += u.measured/16 + 100*time.Microsecond
+		}
+		u.measured = min(sample, u.measured)
 		u.shortestTrip = min(cmp.Or(u.shortestTrip, sample), sample)
 		// The offer cannot have been delayed by more than the probe's round trip was. Any further gap comes from a
 		// clock that stood still or jumped.
@@ -165,9 +174,16 @@ func (u *upstream) measure(now time.Duration, offer Offer) {
 	u.lateness = gap - u.clockGap
 }
 
-// wantsProbe reports whether the offer that was just heard should be answered with a probe.
-func (u *upstream) wantsProbe(now time.Duration) bool {
-	return u.offer.Sequence <= firstProbes || u.lateness >= lateAfter || now-u.probedAt >= probeInterval
+// beginProbe reports whether the offer that was just heard should be answered with a probe, and notes that it is.
+func (u *upstream) beginProbe(now time.Duration, isRelay bool) bool {
+	switch {
+	case u.offer.Sequence <= firstProbes || u.lateness >= lateAfter || now-u.fullProbeAt >= probeInterval:
+		u.fullProbeAt = now
+	case !isRelay || now-u.probedAt < relayProbeInterval:
+		return false
+	}
+	u.probedAt = now
+	return true
 }
 
 // waited is how long u has had an entry that this node, at position, still lacks.

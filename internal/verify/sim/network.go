@@ -53,6 +53,8 @@ type wire struct {
 	garbled bool
 
 	messages, records, bulkBytes int
+	// dials counts the tries to open a follower's link.
+	dials int
 }
 
 // way is one direction of a wire.
@@ -132,6 +134,9 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 	w := p.w
 	return ask(dialling, w, func(answer func(peer.Stream, error)) {
 		l := w.wire(w.dice, p.credentials.Name, address)
+		if service == (peer.Service{Name: "follow"}).Offer() {
+			l.dials++
+		}
 		var try func()
 		try = func() {
 			switch server := w.network.listening[address]; {
