@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,14 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			return err
 		}
 		c := &change{Tx: t, proposal: reflog.Proposal{Database: name}}
-		if err := decide(c); err != nil {
+		if err := decide(c); errors.Is(err, errReadAgain) {
+			for _, u := range c.proposal.Updates {
+				seen[u.Name] = cmp.Or(seen[u.Name], u.Expect)
+			}
+			t.forget()
+			tries--
+			continue
+		} else if err != nil {
 			return err
 		}
 		if err := defaultbranch.Keep(ctx, t.view, t.stage, &c.proposal); err != nil {

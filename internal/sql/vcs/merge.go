@@ -26,6 +26,8 @@ const mergePrefix = "Merge branch '"
 // Merge brings a revision into the branch at. It fails with ErrMergeRefused if rows or schemas clash.
 func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions) (outcome Outcome, err error) {
 	tries := 0
+	var gate mergeGate
+	defer gate.leave(t.repo)
 	err = t.apply(ctx, at.Database, func(c *change) error {
 		ours, err := c.currentBranch(ctx, at)
 		if err != nil {
@@ -33,6 +35,9 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 		}
 		theirs, err := c.resolve(ctx, at.Relative(spec))
 		if err != nil {
+			return err
+		}
+		if err := gate.enter(ctx, t, ours.Source, theirs.Source); err != nil {
 			return err
 		}
 		if options.Message == "" {

@@ -89,6 +89,15 @@ func (qs *queues) leave(q *queue) {
 	}
 }
 
+func (q *queue) tryTake() bool {
+	select {
+	case q.turn <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 func (q *queue) take(ctx context.Context) error {
 	select {
 	case q.turn <- struct{}{}:

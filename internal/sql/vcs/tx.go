@@ -53,6 +53,7 @@ type Repo struct {
 	homes     *addrcache.Cache[home]
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
+	merges    queues
 	rivals    rivals
 	supplies  supplies
 	doubts    doubts

@@ -1,0 +1,52 @@
+package vcs
+
+import (
+	"context"
+	"errors"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Merges of one source into one branch would each work out nearly the same. All but one would lose, and run again while
+// they hold the branch's turn. So a voter runs one at a time, and those that have waited read anew. Like the branches'
+// queues, this is only for speed. journal/one-merge-at-a-time.md has the figures.
+
+// errReadAgain says that a change has waited for another, and must be decided on a newer view.
+var errReadAgain = errors.New("the change has waited for another")
+
+// mergeGate is one merge's place among those of its two branches. The zero value has none.
+type mergeGate struct {
+	queue  *queue
+	isPast bool
+}
+
+// enter waits for the merges that came earlier, and fails with errReadAgain if there were any. It does so only once. A
+// transaction with a turn does not wait, since the merge ahead may need that.
+func (g *mergeGate) enter(ctx context.Context, t *Tx, into, from reflog.LiveRef) error {
+	if g.queue != nil || !from.Exists() || len(t.turns) > 0 {
+		return nil
+	}
+	// No ref has a space in its name.
+	g.queue = t.repo.merges.join(reflog.Ref{Database: into.Database, Name: into.Name + " " + from.Name})
+	if g.isPast = g.queue.tryTake(); g.isPast {
+		return nil
+	}
+	// The next try is held to the branch's incarnation in this view.
+	if err := t.ConfirmEarly(ctx); err != nil {
+		return err
+	}
+	if err := g.queue.take(ctx); err != nil {
+		return err
+	}
+	g.isPast = true
+	return errReadAgain
+}
+
+func (g *mergeGate) leave(r *Repo) {
+	if g.isPast {
+		g.queue.pass()
+	}
+	if g.queue != nil {
+		r.merges.leave(g.queue)
+	}
+}
