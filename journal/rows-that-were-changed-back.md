@@ -73,7 +73,10 @@ the last. A list of keys over 512 KiB stands for its whole index, and each level
 | `COMMIT` after 10,000 unrelated commits of this voter | 12, 16, 15 ms | 0.9, 1.0, 1.4 ms |
 | The same, of another voter | 464, 355, 465 ms | 3.5, 1.8, 2.3 ms |
 | One row, autocommit, 32 writers, seven runs | 432 to 494 µs | 464 to 555 µs |
-| The same between `BEGIN` and `COMMIT` | 568 to 727 µs | 599 to 707 µs |
+| The same, five longer runs later | 640 to 732 µs | 674 to 713 µs |
+| The same between `BEGIN` and `COMMIT`, seven runs | 568 to 727 µs | 599 to 707 µs |
+
+On three real voters, transactions that 10,000 commits at one of them had overtaken took 6, 7 and 6 ms to commit.
 
 `TestUnrelatedCommitsDoNotAddToTheCostOfACommit` counts the entries and chunks that a commit reads, and
 `TestSummariesRuleOutManyMovesInFewSteps` the summaries: at most 40 for a million commits to other tables, and 100 for 100,000 to other rows.
@@ -99,7 +102,7 @@ Bounded memory cannot tell a row from any number of others. Commits to the trans
 
 Each of these leaves the branch as if the transaction had run alone after the others.
 
-- A change and its undoing within one merge, fast-forward or push. The branch never had the changed row.
+- A change and its undoing within one transaction, merge, fast-forward or push. The branch never had the changed row.
 - A commit that a reset took off the branch again, if the voter's log has been pruned or has jumped past both. Also one that was made and
   reset between a transaction's check and its entry, since the log compares only heads.
 - A foreign key that was added and dropped again, or dropped and added as it was. The rows that it changed meanwhile do clash, and a
