@@ -47,5 +47,6 @@ These come from independent, model-run tests of the fixes.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
 - Failed syncs were tried only on ext4 with its journal.
 - `seed s3://` needs about 28 kB/s, since the node waits ten minutes for each part of 16 MiB to be passed on. That was only read.
-- A `COMMIT` pays about 1 µs for each commit that it has outlasted, and about 35 µs if neither its voter nor the leader made that commit. A voter could list their keys while the transaction is open.
+- A `COMMIT` still walks the commits to its own tables if it or they changed over 4,096 rows, beyond about 100,000 other keys, or from before its first lock by a secondary index. See [the summaries](rows-that-were-changed-back.md#summaries).
+- Unlike MySQL 9.6, and not traced: a `SET` takes `',a'` in strict mode; `''` for a `TIME` is refused; an emoji for utf8mb3 is an error under `IGNORE` too; `'1.5x'` for an `INT` is error 1366 and not 1265; one upsert counted a changed row fewer, with equal rows.
 - The global lock of `mysqldump` and `mariadb-dump` has no workers, so it could cover nobody. That would spare an application of the same user, but goes by the program's name.

@@ -1274,12 +1274,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [Two transactions both hold a lock row, if one frees it before the other commits](changed-back-lock-runs-migration-twice.md) |
 | 1 | fixed | [The clean-up of a transaction that clashed at DDL frees another's lock](clashed-migration-frees-others-lock.md) |
 | 1 | fixed | [After a generated column is copied to a plain one and dropped, merged rows lack its value](copied-formula-loses-value.md) |
-| 1 | open | [If both sides copy a column away, add it again and copy it back, an edit to NULL is lost](copy-back-on-both-sides-loses-edit.md) |
-| 1 | open | [If a column is copied into one that both branches have, and dropped, a merged new row loses its value](copy-into-older-column-loses-value.md) |
+| 1 | fixed | [If both sides copy a column away, add it again and copy it back, an edit to NULL is lost](copy-back-on-both-sides-loses-edit.md) |
+| 1 | fixed | [If a column is copied into one that both branches have, and dropped, a merged new row loses its value](copy-into-older-column-loses-value.md) |
 | 1 | fixed | [After a column is moved by add, copy and drop, a merged new row loses its value](copy-to-new-name-loses-value.md) |
+| 1 | fixed | [Across a moved column, a delete beats an edit to NULL without a clash](delete-beats-edit-across-move.md) |
 | 1 | fixed | [A dump omits Dolt's stored functions, and some procedures, in silence](dump-omits-dolts-functions.md) |
 | 1 | fixed | [After two columns exchange their names by copies, an edit to NULL is lost](exchanged-copies-lose-edit-to-null.md) |
 | 1 | fixed | [A record of the Raft log whose sync failed is trusted after a restart](failed-sync-is-trusted-after-restart.md) |
+| 1 | fixed | [A write of 32 rows or more computes a generated column by the connection's collation](long-write-computes-by-connection.md) |
 | 1 | fixed | [After a column is moved to one with a default, a merged new row's NULL becomes that default](moved-null-becomes-default.md) |
 | 1 | fixed | [After 49fb151c has reverted a rebuild and a swap of names, a branch from inside that range has its columns crossed](old-revert-of-rebuild-crosses-inner-branch.md) |
 | 1 | fixed | [A promotion drops a source of the log after 5 s, and goes on without a word](promotion-drops-silent-source.md) |
@@ -1289,6 +1291,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [After the revert of a rebuild that renames a column, a merged new row loses its value](reverted-rebuild-loses-renamed-column.md) |
 | 1 | fixed | [A dropped column's value merges into one that a revert has restored](reverted-swap-crosses-columns.md) |
 | 1 | fixed | [`seed /var/tmp/x` succeeds under systemd, and there is no backup](seed-vanishes-into-private-tmp.md) |
+| 1 | fixed | [An `UPDATE` of listed keys keeps a copy of a long parameter for each row](sketches-copy-a-long-parameter.md) |
 | 1 | fixed | [A lone primary takes a slewed clock for an unchanged one](slewed-clock-passes-for-unchanged.md) |
 | 1 | fixed | [A stage is saved although its spool failed to write](spool-forgets-failed-write-back.md) |
 | 1 | fixed | [After the squash of a rebuild that renames a column, a merged new row loses its value](squashed-rebuild-loses-renamed-column.md) |
@@ -1299,14 +1302,19 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`--ours` leaves out the other side's new rows across a moved or replaced column](winner-drops-new-row.md) |
 | 2 | fixed | [A client that insists on compression hangs](compression-request-hangs-client.md) |
 | 2 | fixed | [The global read lock is not taken under table locks, and misses a table called dual](global-lock-not-taken-under-table-locks.md) |
+| 2 | fixed | [A big write that races others on its branch stops every follower](references-after-signposts-stop-followers.md) |
+| 2 | fixed | [A spoilt bundle in a relay's log stops a follower that keeps only some refs](spoilt-bundle-stops-follower.md) |
 | 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
 | 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |
+| 3 | fixed | [In a long write, a `CASE` over keys tries each branch again](cloned-case-tries-each-branch.md) |
 | 3 | fixed | [A long transaction fails with "chunk is missing" after a reset and a collection](commit-needs-collected-commit.md) |
 | 3 | open | [A full collection keeps the bytes of deleted data](full-collection-keeps-deleted-text.md) |
 | 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
+| 3 | fixed | [A relay that measures the voters under load does without a short cut for 20 minutes](load-costs-the-short-cut.md) |
 | 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
 | 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
 | 3 | fixed | [A pool keeps its connections to a stale replica](pool-stays-on-stale-replica.md) |
 | 3 | fixed | [A node's second address gets no datagrams](second-address-gets-no-datagrams.md) |
 | 3 | fixed | [A spatial index is listed as BTREE](spatial-index-is-listed-as-btree.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
+| 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
