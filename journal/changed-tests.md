@@ -824,3 +824,9 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `TestADeleteOnWriteIsToldFromOneByHand` and its neighbours | A doubtful delete is refused | Demanded. They check that the branch stays, and that a second run deletes it |
 | The fake clocks of `primary` and `clocks`; `TestAReadGoesOnAfterEachStallAndEndsIfNothingComes` | New types and signatures | As strict |
 | The 161 tests in simulated time, and the planted bugs that they must catch | They run [in one order](one-verdict-for-one-commit.md) | No assertion, seed or workload changed. A planted bug's process has 30 minutes and not 10, since its seeds share one core. The race detector and `make soak` still run them unordered |
+| `merges.txt`, "both sides make the same change of schema" | It asserts the clash | Demanded, but **weaker at first:** the two sides had become nearly equal. A new case has different edits across an equal drop |
+| `merges.txt`, "unique keys" | Our side has three more rows, so that the error names the same row with the thresholds lowered | As strict |
+| `TestAWrongBitInABundlesFrameGivesNoChunks`; `TestWritesThatWaitAreNotAllKeptUnpacked` | It flips the frames of all items; its patch is short, since a long one is no longer unpacked ahead | Stricter; the same bytes and ratio |
+| `TestABundleCannotSwellPastItsLimit`, `FuzzUnpack`, `TestAPatchCannotSwellPastItsBudget` | They follow the limits, which rose from 20 to 49 MiB of chunks, and from 32 to 80 of bases | Looser, by [that design](what-fits-in-a-record.md). The higher limit also holds for parts of shipments, which need only the lower |
+| `TestPathsThatShareAnUplinkFillItInAnyOrder` | Its old order now passes, and is a plain test. Another is the expected failure | Stricter |
+| The store's model, the followers' rig, two planted bugs and other fixtures of the core | They follow moved code, or add a mode | As strict |

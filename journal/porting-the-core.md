@@ -34,3 +34,34 @@ The conflicts were the small part. A model-run trial port had found these before
 **Most tests are too small to reach the new paths.** The second hazard passed every released test, since those change a few rows. So `make test-thresholds`
 builds the tests of SQL again with three constants lowered, through the compiler's overlay. Variables in their place would have let a test forget to put one back,
 and would cost the product a load from memory.
+
+## What the port still got wrong
+
+Two independent, model-run tests of the real programs then found five bugs. The project's tests had passed with them, also with the thresholds lowered.
+
+| Bug | Why it was missed |
+|---|---|
+| [A big write that raced others stopped every follower](bugs/references-after-signposts-stop-followers.md) | The first cure of the last hazard was too strict: it took signposts only *last*, and references to shipments follow them. No test of bundles had a long patch on top of a shipment |
+| [A spoilt bundle stopped a follower that keeps only some refs](bugs/spoilt-bundle-stops-follower.md) | A relay that shows first passes on a bundle that it has not unpacked |
+| [A long write computed generated columns by the connection's collation](bugs/long-write-computes-by-connection.md) | The sketches' copies of the formulas were made in the statement's context |
+| [Sketches kept a copy of a long parameter for each row](bugs/sketches-copy-a-long-parameter.md) | No test had both many keys and a value of a megabyte |
+| [A long `CASE` tried each branch again](bugs/cloned-case-tries-each-branch.md) | Only the time differed |
+
+The first was made by a cure. So a change to a parser's rules needs a look at every writer of that format, and not only at the test that prompted it.
+
+## What it gained
+
+This is [the benchmark of real edits](../docs/performance.md#real-edits) on an idle machine with 32 cores. The runs alternated, and none had a violation.
+
+| | `62e3f35c` | With the core, at `36cb18ee` |
+|---|---|---|
+| **p99, ms** | 322, 274, 287 | **95, 92, 113** |
+| Median, ms | 62, 61, 63 | 55, 54, 57 |
+| The worst, ms | 811, 546, 646 | 220, 174, 194 |
+| p99 until every row is read back, ms | 322, 313, 292 | 122, 116, 131 |
+| p99 of the queries beside it, ms | 10.3, 8.1, 8.8 | 5.2, 4.9, 6.3 |
+| kB that a replica receives for each | 11.2 | 9.0 |
+| Cores of the 3 voters; 6 relays; 12 replicas | 0.82; 1.16; 3.11 | 0.68; 0.81; 2.60 |
+| Mean memory of a voter; a relay; a replica, MB | 446; 94; 91 | 498; 74; 86 |
+
+The last three rows are means of the runs. The port has the gain of the whole tree, whose p99 was 98 to 110 ms. The limit is 47.

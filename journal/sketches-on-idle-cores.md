@@ -53,7 +53,7 @@ to 31, which is rough. They were measured only together, so the shares are from 
 A prepared write had put its parameters into two maps by name, and was parsed and bound whole in order to be prepared. Many
 drivers prepare for each execution. Now parameters stay in a list, and only the sample is prepared.
 
-Two later runs had eleven helpers, and other changes too. They were no better, so it is seven again, which was not measured again:
+Two later runs had eleven helpers, and other changes too. They were no better, so it was seven again, which was not measured again. The ported code has eleven:
 16 to 17 ms for the runs of 20, 18 for scattered points, 36 and 55 prepared, 9 to 14 for 1,000 upserts, and 1,774 and 2,107 for the 100 MB.
 
 ## The distance left
