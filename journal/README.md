@@ -38,6 +38,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-patch-of-the-tree](a-patch-of-the-tree.md): sending only the entries that leave and enter each node
 - [one-link-for-every-size](one-link-for-every-size.md): shipments against one stream, and the third design that won
 - [siblings-in-a-fixed-tree](siblings-in-a-fixed-tree.md): the shapes in which replicas share a shipment
+- [standbys](standbys.md): how a relay gets its short cut back after load or an outage, and what the idle links cost
 - [what-fits-in-a-record](what-fits-in-a-record.md): which commits travel with their entry, and the sizes that lost
 - [the-wires-share-of-the-tail](the-wires-share-of-the-tail.md): the slow samples traced, and the gauge's ceiling
 - [the-slow-record-was-not-the-wire](the-slow-record-was-not-the-wire.md): the event that headed the tail of real edits

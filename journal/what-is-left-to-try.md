@@ -45,6 +45,7 @@ These come from independent, model-run tests of the fixes.
 - In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.
 - After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
+- A node can pass over a parent for up to a minute after the trouble that made it do so. See [standbys](standbys.md#what-is-left).
 - Failed syncs were tried only on ext4 with its journal.
 - `seed s3://` needs about 28 kB/s, since the node waits ten minutes for each part of 16 MiB to be passed on. That was only read.
 - A `COMMIT` still walks the commits to its own tables if it or they changed over 4,096 rows, beyond about 100,000 other keys, or from before its first lock by a secondary index. See [the summaries](rows-that-were-changed-back.md#summaries).
