@@ -24,4 +24,4 @@ first run of the generated ones had 2.0 kB and 33 kB, with nothing tuned.
 | Sizes | Draw them; take even quantiles and shuffle | Quantiles. The p99 of 1,000 drawn sizes varies by a quarter between seeds, and the lag with it |
 | Judging answers | Keep a model of each branch; edit no row twice | No row twice. Each row has two states, merges never conflict, and a reader can tell a torn changeset. It cannot show conflicts or hot rows, which other scenarios have |
 | When is it readable? | Once five of its rows are read; once all are | Both are given. Reading 2,200 rows on 240 replicas at once would time the cores that they share, so each replica reads five, and one in turn reads all. A design that puts work off until a read shows in the second figure |
-| PostgreSQL's geometry | PostGIS; its own `point` and `polygon` with GiST | Its own. They are smaller, so this is its better case. It has no branches, so it gets the same changesets in one table, and no merges |
+| PostgreSQL's geometry | PostGIS; its own `point` and `polygon` with GiST | At first its own, which are smaller. Now PostGIS, with the same readers: a real map uses it, and a polygon only stood in for a line. It has no branches, so it gets the same changesets in one table, and no merges |

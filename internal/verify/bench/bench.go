@@ -58,7 +58,7 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 		}
 		defer os.RemoveAll(o.Dir)
 	}
-	if isOrdinary {
+	if isOrdinary && s.name != changesetsScenario {
 		o.Changes, o.Queries = 0, 0 // they need branches
 	}
 	if o.System != dolt {

@@ -3,6 +3,7 @@ package bench_test
 import (
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/bench"
+	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -239,12 +241,24 @@ func TestOrdinaryDatabasesDoTheSameWork(t *testing.T) {
 
 			result = clean(t, flags+" --scenario branch-lag --round-trip 40ms --loss 1")
 			require.GreaterOrEqual(t, result.Commits[0].Readable.P50, 40.0, "two links between regions")
-
-			if system == "postgresql" {
-				result = clean(t, flags+" --scenario changesets --features 10000 --commits 30/s")
-				require.Zero(t, result.Failures, result.Examples)
-			}
 		})
+	}
+}
+
+func TestPostGISMakesTheSameChangesets(t *testing.T) {
+	if _, err := exec.LookPath("initdb"); err != nil {
+		t.Skip("initdb is not on PATH")
+	}
+	for _, followers := range []string{"", "--relays 0 --replicas 0 --queries 0"} {
+		result, err := run(t, "--system postgresql --scenario changesets --features 10000 --commits 30/s "+followers)
+		if errors.Is(err, drive.ErrNoPostGIS) {
+			t.Skip(err)
+		}
+		require.NoError(t, err)
+		require.Zero(t, result.Violations+result.Failures, result.Examples)
+		require.EqualValues(t, 45, result.Lag.Samples)
+		require.Equal(t, result.Replicas > 0, result.Query.Samples > 0, "replicas have readers")
+		require.Positive(t, result.Figures["origin_cpu_ms_per_changeset"])
 	}
 }
 

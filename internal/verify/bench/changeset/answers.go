@@ -17,7 +17,7 @@ type proof struct {
 
 // SQL implements workload.Proof.
 func (p proof) SQL(qualifier string) string {
-	return p.plan.query(qualifier, p.rows[0].table, among(p.rows))
+	return query(qualifier, p.rows[0].table, among(p.rows))
 }
 
 func (p proof) lines() string {
@@ -75,7 +75,7 @@ func (p *Plan) Look(dice *rand.Rand) View {
 func (v View) isOf(branch string) bool { return v.Branch == branch || v.plan.Dialect == PostgreSQL }
 
 // SQL implements workload.Proof.
-func (v View) SQL(qualifier string) string { return v.plan.query(qualifier, nodes, v.condition) }
+func (v View) SQL(qualifier string) string { return query(qualifier, nodes, v.condition) }
 
 // Check implements workload.Proof. Each changeset must show in full or not at all.
 func (v View) Check(answer []byte) error {

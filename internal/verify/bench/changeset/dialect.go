@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Dialect is how one database writes geometry and upserts. PostgreSQL has its own types, which are lighter than PostGIS's.
+// Dialect is how one database writes geometry and upserts. PostgreSQL's geometry is that of PostGIS.
 type Dialect int
 
 // The dialects.
@@ -27,10 +27,11 @@ func join[T any](items []T, text func(T) string) string {
 	return list.String()
 }
 
+// point has the axes in the order that the database takes them for SRID 4326.
 func (d Dialect) point(p point) string {
 	degrees := func(units int64) string { return strconv.FormatFloat(float64(units)/1e7, 'f', -1, 64) }
 	if d == PostgreSQL {
-		return "(" + degrees(p.latitude) + "," + degrees(p.longitude) + ")"
+		return degrees(p.longitude) + " " + degrees(p.latitude)
 	}
 	return degrees(p.latitude) + " " + degrees(p.longitude)
 }
@@ -38,20 +39,16 @@ func (d Dialect) point(p point) string {
 // shape is the geometry as text, both written and read.
 func (d Dialect) shape(f feature) string {
 	points := join(f.points, d.point)
-	switch {
-	case d == PostgreSQL && f.table == nodes:
-		return points
-	case d == PostgreSQL:
-		return "(" + points + ")"
-	case f.table == nodes:
+	if f.table == nodes {
 		return "POINT(" + points + ")"
 	}
 	return "LINESTRING(" + points + ")"
 }
 
+// geometry is a plain literal for PostGIS, which reads that more quickly than a call.
 func (d Dialect) geometry(shape string) string {
 	if d == PostgreSQL {
-		return "'" + shape + "'"
+		return "'SRID=4326;" + shape + "'"
 	}
 	return "ST_GeomFromText('" + shape + "', 4326)"
 }
@@ -84,21 +81,19 @@ func among(rows []feature) string {
 // inside is the condition for the features of the cell with that corner.
 func (d Dialect) inside(low point) string {
 	high := point{low.latitude + cellSize, low.longitude + cellSize}
-	if d == PostgreSQL {
-		return "geom <@ '(" + join([]point{low, high}, d.point) + ")'::box"
-	}
 	ring := []point{low, {low.latitude, high.longitude}, high, {high.latitude, low.longitude}, low}
-	return "MBRContains(" + d.geometry("POLYGON(("+join(ring, d.point)+"))") + ", geom)"
+	box := d.geometry("POLYGON((" + join(ring, d.point) + "))")
+	if d == PostgreSQL {
+		// It compares boxes of 32-bit floats, whose rounding is less than the margin that drawPoints leaves.
+		return "geom @ " + box + "::geometry"
+	}
+	return "MBRContains(" + box + ", geom)"
 }
 
 // query reads rows in the form of line. The qualifier names a branch, and may be empty.
-func (d Dialect) query(qualifier string, t table, condition string) string {
-	shape := "ST_AsText(geom)"
-	if d == PostgreSQL {
-		shape = "geom"
-	}
-	return fmt.Sprintf("SELECT id, version, changeset, tags, %s FROM %s%s WHERE %s ORDER BY id",
-		shape, qualifier, t, condition)
+func query(qualifier string, t table, condition string) string {
+	return fmt.Sprintf("SELECT id, version, changeset, tags, ST_AsText(geom) FROM %s%s WHERE %s ORDER BY id",
+		qualifier, t, condition)
 }
 
 func (d Dialect) line(f feature) string {
@@ -114,9 +109,9 @@ func (w World) Load(d Dialect) iter.Seq[string] {
 		ways:  "tags JSON NOT NULL, geom LINESTRING NOT NULL SRID 4326)",
 	}
 	if d == PostgreSQL {
-		// It can index a polygon, but no path.
 		spatial, types = "CREATE INDEX %s_geom ON %[1]s USING gist (geom)", map[table]string{
-			nodes: "tags JSONB NOT NULL, geom POINT NOT NULL)", ways: "tags JSONB NOT NULL, geom POLYGON NOT NULL)",
+			nodes: "tags JSONB NOT NULL, geom geometry(POINT, 4326) NOT NULL)",
+			ways:  "tags JSONB NOT NULL, geom geometry(LINESTRING, 4326) NOT NULL)",
 		}
 	}
 	return func(yield func(string) bool) {

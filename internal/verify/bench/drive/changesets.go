@@ -34,7 +34,10 @@ func (t Target) LoadWorld(ctx context.Context, world changeset.World) error {
 		}
 		return nil
 	}
-	if t.Ordinary != "" {
+	if t.Ordinary == PostgreSQL {
+		if err := c.enablePostGIS(ctx); err != nil {
+			return err
+		}
 		if err := load(); err != nil {
 			return err
 		}

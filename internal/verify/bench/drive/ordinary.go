@@ -58,6 +58,9 @@ func (t Target) LoadOrdinary(ctx context.Context, atlas mapdata.Atlas) error {
 	c := t.writer()
 	defer c.close()
 	c.database, c.uploads = "", true
+	if err := c.openOnceStarted(ctx); err != nil {
+		return err
+	}
 	if t.Ordinary == MariaDB {
 		if err := c.exec(ctx, "CREATE DATABASE "+workload.Database, "USE "+workload.Database); err != nil {
 			return err
