@@ -21,6 +21,9 @@
 A blank is NULL or the default. This only adds clashes, which name `--column`. An edit of the lost column clashed before, and now names the flag too.
 If both sides ran the backfill, an edit to NULL is guarded [as for a new column](both-moved-column-loses-edit.md).
 
+The first version worked out one row with all the defaults, and its formulas. An independent, model-run test found that this refused a lone `DROP`
+if a formula or a default failed on that row. Now each default is worked out alone (`TestADropMergesThoughNoRowCouldHaveAllTheDefaults`, seen to fail).
+
 **Limit.** An inexact copy that ended before the fork, or that overwrote other values, has the rows of a plain `DROP` beside edits. So has the tail of one
 whose values are mostly the default. And a copy of only NULLs makes no commit, so that history is the very history of a lone `DROP`.
 The manual says to give the flag unasked there. To have every new row with a value in a dropped column clash would end that,

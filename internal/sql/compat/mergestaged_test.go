@@ -97,6 +97,21 @@ func TestADropBesideOrdinaryEditsMerges(t *testing.T) {
 	}.check(t, server, base...)
 }
 
+func TestADropMergesThoughNoRowCouldHaveAllTheDefaults(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, c := range []struct{ declarations, rows string }{
+		{"a INT, c INT AS (a + 1) STORED NOT NULL", "1,10,11; 3,50,51"},
+		{"a INT, c INT NOT NULL DEFAULT (a + 1)", "1,10,11; 3,50,51"},
+	} {
+		base := steps("CREATE TABLE t (id INT PRIMARY KEY, b INT, "+c.declarations+")", "INSERT INTO t (id, a, b) VALUES (1, 10, 20)")
+		forked{one: steps(dropB), other: steps(newRowOfB), rows: c.rows}.check(t, server, base...)
+		forked{one: steps(dropB), other: steps(newRowOfB, dropB), rows: c.rows}.check(t, server, base...)
+		forked{one: steps("UPDATE t SET a = b", dropB), other: steps(newRowOfB), clash: "'--column=t.b=a'"}.check(t, server, base...)
+	}
+	forked{one: steps(dropB), other: steps("INSERT INTO t VALUES (3, NULL, 60, 4)"), rows: "3,NULL,4"}.
+		check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT NOT NULL DEFAULT (a + 1))")
+}
+
 func TestAnEditToNullSurvivesABackfillOnBothSides(t *testing.T) {
 	server := compattest.Ours(t)
 	for _, key := range pairingKeys {

@@ -104,17 +104,32 @@ func (b *backfills) isBlank(ctx *sql.Context, pair *backfill, c cell) (bool, err
 	return c.holds(ctx, cell{b.rows.from, pair.kept, b.blank})
 }
 
+// blanked gives a row the default of each kept column, or NULL where it can have none. Formulas stay as they are, since
+// they need not hold for defaults that no row has.
+func (b *backfills) blanked(ctx *sql.Context, sample layout.Row) (layout.Row, error) {
+	from := b.rows.from
+	values, err := from.Decode(ctx, sample)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	blanks := slices.Clone(values)
+	for at := range blanks {
+		if !slices.ContainsFunc(b.pairs, func(pair backfill) bool { return pair.kept == at }) {
+			continue
+		}
+		if blanks[at], err = from.Default(ctx, at, values); err != nil {
+			blanks[at] = nil
+		}
+	}
+	return from.EncodeUnchecked(ctx, blanks, layout.Row{})
+}
+
 // read takes any row in the layout of the base.
 func (b *backfills) read(ctx *sql.Context, sample layout.Row) (err error) {
 	if b.blank.Exists() {
 		return nil
 	}
-	var kept []int
-	for _, pair := range b.pairs {
-		kept = append(kept, pair.kept)
-	}
-	slices.Sort(kept)
-	if b.blank, err = withDefaults(ctx, b.rows.from, sample, slices.Compact(kept)); err != nil {
+	if b.blank, err = b.blanked(ctx, sample); err != nil {
 		return err
 	}
 	err = b.rows.root.eachRow(ctx, b.rows.base, func(was layout.Row) error {
