@@ -87,6 +87,25 @@ Bounded memory cannot tell a row from any number of others. Commits to the trans
 - if it has written over 4,096 rows of the table, or a rival has;
 - if it locks by a secondary index, for the commits from before its first such lock.
 
+An independent, model-run test on three voters found two faults, which are mended:
+
+- **A transaction that began with a lookup had no summaries,** since the fast path opens no checkout. That is the usual shape: read a row,
+  then write it. After 6,000 unrelated commits its write and `COMMIT` took 320 ms on a voter that does not lead, and now take 6 ms.
+  `TestABranchThatWasOnlyLookedUpIsSummarized`.
+- **One transaction could start any number of summarizers.** With 1,500 branches read, every commit cost that voter 1,520 µs of CPU
+  in place of 700. A transaction now has them for the first 8 branches that it reads, and for the one that it edits.
+  `TestFewOfManyBranchesAreSummarizedButTheEditedOneIs`.
+
+A branch's summarizer still costs about 0.5 µs for each commit to any branch: 1,500 idle transactions on as many branches raised
+a voter's CPU for a commit from about 460 to 1,260 µs. On one branch they share one.
+
+It left two costs of digests open:
+
+- Where only a scan finds a unique value, as in a key on an expression whose column has changed its collation, each walked commit reads
+  the whole transaction. 10,000 rows and 300 unrelated commits took 3.3 s to commit, against 0.1 s with other keys.
+- A footprint of over 16,384 ranges joins neighbours, and digests have no order. So a transaction that took and gave up 20,000 values
+  of a unique `TEXT` clashed with unrelated inserts. With 9,000 it did not.
+
 ## What each step gained
 
 - **Where rows lie in secondary indexes.** At first a footprint on such an index had each move of its table compared, and was slower

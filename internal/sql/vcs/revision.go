@@ -114,6 +114,9 @@ func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found 
 	base, steps := splitSteps(name.Revision)
 	source, err := t.findRef(ctx, name.Database, base)
 	found = err == nil && steps == "" && source.Exists() && strings.HasPrefix(source.Name, refname.BranchPrefix)
+	if found {
+		t.lastUnedited = source.Ref
+	}
 	return table.Commit{Cache: t.repo.tables, Chunks: t.view, Addr: source.Target}, found, nil
 }
 

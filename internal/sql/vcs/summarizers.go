@@ -19,6 +19,9 @@ import (
 // longTransaction is the age from which a transaction has the moves of its branches summarized. Until then it costs a timer.
 const longTransaction = 50 * time.Millisecond
 
+// maxSubscriptions bounds the branches that are summarized for a transaction that has only read them. It can write to one.
+const maxSubscriptions = 8
+
 // summarizers has a goroutine for each branch on which a long transaction is open. No commit waits for them.
 type summarizers struct {
 	mu     sync.Mutex
@@ -46,20 +49,34 @@ type subscription struct {
 // KeepUp is for a transaction that may write, and waits for its next statement. Until it is closed, the voter summarizes
 // what others do to its branches.
 func (r *Repo) KeepUp(t *Tx) {
+	if r.sequencer == nil {
+		return
+	}
 	for _, c := range t.checkouts {
-		if r.sequencer == nil || c.Branch == "" || t.rights.Require(access.ReadWrite, c.Source.Ref) != nil {
+		if c.Branch == "" {
 			continue
 		}
-		i := slices.IndexFunc(t.subscriptions, func(s *subscription) bool { return s.ref == c.Source.Ref })
-		if i < 0 {
-			s, after := &subscription{ref: c.Source.Ref}, c.view.Head().Position
-			s.timer = time.AfterFunc(longTransaction, func() { r.summarizers.join(&r.rivals, s, after) })
-			i, t.subscriptions = len(t.subscriptions), append(t.subscriptions, s)
-		}
-		if c.Root.ProtectsByIndex() {
-			r.summarizers.needWhereabouts(t.subscriptions[i])
+		if s := r.subscribe(t, c.Source.Ref, c.view, c.Root.Dirty()); s != nil && c.Root.ProtectsByIndex() {
+			r.summarizers.needWhereabouts(s)
 		}
 	}
+	if t.lastUnedited != (reflog.Ref{}) {
+		r.subscribe(t, t.lastUnedited, t.view, false)
+	}
+}
+
+// subscribe gives the transaction's subscription to a branch that it read in a view, or nil if it is to have none.
+func (r *Repo) subscribe(t *Tx, ref reflog.Ref, read repo.View, edited bool) *subscription {
+	if i := slices.IndexFunc(t.subscriptions, func(s *subscription) bool { return s.ref == ref }); i >= 0 {
+		return t.subscriptions[i]
+	}
+	if !edited && len(t.subscriptions) >= maxSubscriptions || t.rights.Require(access.ReadWrite, ref) != nil {
+		return nil
+	}
+	s, after := &subscription{ref: ref}, read.Head().Position
+	s.timer = time.AfterFunc(longTransaction, func() { r.summarizers.join(&r.rivals, s, after) })
+	t.subscriptions = append(t.subscriptions, s)
+	return s
 }
 
 func (ss *summarizers) join(r *rivals, s *subscription, after reflog.Position) {

@@ -146,6 +146,8 @@ type Tx struct {
 	walks []*walk
 	// subscriptions are made by KeepUp.
 	subscriptions []*subscription
+	// lastUnedited is the branch that Unedited found last in view, if any. It may have no checkout.
+	lastUnedited reflog.Ref
 }
 
 // Checkout is one revision of a database, as a transaction sees it.
@@ -197,7 +199,7 @@ func (t *Tx) forget() {
 		view.Release()
 	}
 	t.view, t.earlier, t.checkouts, t.unproven, t.firstFloor = nil, nil, nil, false, nil
-	t.watches = nil
+	t.watches, t.lastUnedited = nil, reflog.Ref{}
 }
 
 // Started reports whether the transaction has a position.
