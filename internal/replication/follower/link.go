@@ -96,12 +96,16 @@ func (l *link) drain(ctx context.Context) {
 	}
 }
 
-// redialPauses are longer for an upstream that the node does not list: every relay waits for a voter that is down.
-func (l *link) redialPauses() backoff.Range {
+func (l *link) isListed() bool {
 	l.f.mu.Lock()
 	defer l.f.mu.Unlock()
+	return slices.Contains(l.f.opts.Upstreams, l.address)
+}
+
+// redialPauses are longer for an upstream that the node does not list: every relay waits for a voter that is down.
+func (l *link) redialPauses() backoff.Range {
 	pauses := backoff.Range{Shortest: 20 * time.Millisecond, Longest: 2 * time.Second}
-	if slices.Contains(l.f.opts.Upstreams, l.address) {
+	if l.isListed() {
 		pauses.Longest = 500 * time.Millisecond
 	}
 	return pauses
@@ -113,8 +117,10 @@ func (l *link) run(ctx context.Context) {
 		began := time.Now()
 		var err error
 		if conn == nil {
-			conn, err = l.dial(ctx)
-			l.measureIfLate(ctx, err)
+			// So late a link is no short cut, and a firewall may drop a standby's dials for good.
+			if conn, err = l.dial(ctx); l.isListed() {
+				l.measureIfLate(ctx, err)
+			}
 		}
 		if err == nil {
 			conn, err = l.converse(ctx, conn)

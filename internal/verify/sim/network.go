@@ -53,8 +53,9 @@ type wire struct {
 	garbled bool
 
 	messages, records, bulkBytes int
-	// dials counts the tries to open a follower's link.
-	dials int
+	// dials counts the tries to open a follower's link. dialling has those that may not have ended.
+	dials    int
+	dialling []context.Context
 }
 
 // way is one direction of a wire.
@@ -136,6 +137,7 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 		l := w.wire(w.dice, p.credentials.Name, address)
 		if service == (peer.Service{Name: "follow"}).Offer() {
 			l.dials++
+			l.dialling = slices.DeleteFunc(append(l.dialling, dialling), func(c context.Context) bool { return c.Err() != nil })
 		}
 		var try func()
 		try = func() {

@@ -267,3 +267,18 @@ func TestAQuietClusterDoesNotDialTheVoters(t *testing.T) {
 		w.requireAtMost(dials, relays*int(watched/time.Second), "dials went to a voter that is down")
 	})
 }
+
+// A dial that gets no answer opens another socket each second, so one that may take minutes holds over a hundred.
+func TestARelayThatIsWalledOffFromTheVotersHasOneDialOpenToEach(t *testing.T) {
+	discovering(t, fiveRegions(), func(w *world) {
+		end := severed("c", "voter")(w)
+		w.restart(w.nodes[2])
+		w.runFor(35 * time.Second)
+		for _, v := range w.primary.voters {
+			if open := len(w.wire(w.dice, "c", v.name).dialling); open != 1 {
+				w.fail("%d dials to %s are open", open, v.name)
+			}
+		}
+		end()
+	})
+}
