@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -141,7 +142,14 @@ func newVolume(image, dir string) (*volume, error) {
 // mount leaves it to the node to make anything durable: the file system does not commit of its own accord within a
 // test.
 func (v *volume) mount() error {
-	return command("mount", "-o", "loop,discard,commit=600,noauto_da_alloc,noinit_itable", v.image, v.dir)
+	// With its own option "loop", mount asks every loop device of the machine for its file, and hangs if one is stuck.
+	output, err := exec.Command("losetup", "--find", "--show", v.image).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("losetup %s: %w: %s", v.image, err, output)
+	}
+	device := strings.TrimSpace(string(output))
+	err = command("mount", "-o", "discard,commit=600,noauto_da_alloc,noinit_itable", device, v.dir)
+	return errors.Join(err, command("losetup", "--detach", device)) // which takes effect at the unmount
 }
 
 // unmount waits out any child of the test that was forked while the directory was open, and has yet to exec.
