@@ -830,3 +830,8 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `TestABundleCannotSwellPastItsLimit`, `FuzzUnpack`, `TestAPatchCannotSwellPastItsBudget` | They follow the limits, which rose from 20 to 49 MiB of chunks, and from 32 to 80 of bases | Looser, by [that design](what-fits-in-a-record.md). The higher limit also holds for parts of shipments, which need only the lower |
 | `TestPathsThatShareAnUplinkFillItInAnyOrder` | Its old order now passes, and is a plain test. Another is the expected failure | Stricter |
 | The store's model, the followers' rig, two planted bugs and other fixtures of the core | They follow moved code, or add a mode | As strict |
+| The two `TestAColumnThatBothSidesAddedAgain` tests; `merges.txt`, "one side changes the schema" | They assert a clash, and then the same rows with `--column`; the deleted row has NULL, and a new step deletes one with a value | Demanded, if the rule covers the value of a deleted row. Without that, a delete beats an edit to NULL |
+| `merges.txt`, "both sides drop the same column and gain none" | It copied the dropped column into an older one, which clashes since the rule covers backfills | Demanded. It asserts that clash, and a case with ordinary edits asserts the merge |
+| `TestUnrelatedCommitsAreReadOnceAtMost`, `TestTheLeaderChecksATransactionThatItHasFarOvertaken` | They run without summaries | As strict: they test the fallback, at the same limits |
+| `TestBadFlagsAreNamed`; the changesets of `TestOrdinaryDatabasesDoTheSameWork` | `--replicas 0` has another message; they are a test of their own, with PostGIS | As strict. It skips without PostGIS, as it did without PostgreSQL |
+| The volumes of `test/faults` | They attach their loop device by `losetup` | No assertion changed. `mount -o loop` asks every loop device of the machine, and one that was stuck hung all tests of power loss |

@@ -46,6 +46,10 @@ These come from independent, model-run tests of the fixes.
 - After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
 - A node can pass over a parent for up to a minute after the trouble that made it do so. See [standbys](standbys.md#what-is-left).
+- A branch's summarizer wakes for every branch's commits, so 1,500 idle transactions on as many branches nearly tripled the CPU of a small commit. One goroutine for all branches would not.
+- Merges of one pair of busy branches through three voters stall for 2 to 6 s, near whole seconds, with and without [the gate](one-merge-at-a-time.md). `sourcePatience` is suspected, and was not traced.
+- The search for a backfill costs rows times dropped times kept columns: 7 to 8 s for 1,000 rows, with 100 of 300 columns dropped.
+- In a table without a key, a lone `DROP` beside the other side's edits is refused as a change of the key or a type, which misleads. 62e3f35c does so too.
 - Failed syncs were tried only on ext4 with its journal.
 - `seed s3://` needs about 28 kB/s, since the node waits ten minutes for each part of 16 MiB to be passed on. That was only read.
 - A `COMMIT` still walks the commits to its own tables if it or they changed over 4,096 rows, beyond about 100,000 other keys, or from before its first lock by a secondary index. See [the summaries](rows-that-were-changed-back.md#summaries).
