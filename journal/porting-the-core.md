@@ -65,3 +65,17 @@ This is [the benchmark of real edits](../docs/performance.md#real-edits) on an i
 | Mean memory of a voter; a relay; a replica, MB | 446; 94; 91 | 498; 74; 86 |
 
 The last three rows are means of the runs. The port has the gain of the whole tree, whose p99 was 98 to 110 ms. The limit is 47.
+
+At `a6c43394`, with the testers' mends, [standbys](standbys.md) and [one merge at a time](one-merge-at-a-time.md), the benchmark ran twice more. In the first set other tenants kept the machine
+waiting for its cores: for 172, 34 and 13 s in the new program's runs, and 103, 96 and 43 s in the old one's, where a calm run has under 5. That set also ran at one changeset a second
+without readers, which gives only 42 samples, so its p99 is the worst.
+
+| ms | `62e3f35c` | `a6c43394` |
+|---|---|---|
+| Busy host, 15 a second: p99 | 357, 477, 283 | 309, 136, 112 |
+| Its median | 70, 68, 63 | 67, 57, 56 |
+| Busy host, one a second: p99 until every row is read back | 318, 344, 481 | 127, 162, 137 |
+| Its median, until five rows are read | 64, 58, 63 | 52, 55, 53 |
+| Calm host, 15 a second: p99 | 337, 270, 284 | 95, 95, 104 |
+
+The run of 309 ms suggests that the gain needs idle cores, as its design does. That was not tested apart.

@@ -14,6 +14,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - lossless-retyping-refuses-edits: `--column` does not resolve it, and no other fix was tried.
 - voter-lags-in-storm-at-size: two partial fixes. A voter drops the entries that come while one write takes over 2 s. Keeping them, or applying committed entries before they are on its own disk, is untried.
 - mysqldump-refuses-all-databases: no fix was tried.
+- pause-outlasts-its-trouble, many-given-up-values-clash: no fix was tried, and neither has an expected failure.
 
 ## The argument holds
 
@@ -45,7 +46,7 @@ These come from independent, model-run tests of the fixes.
 - In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.
 - After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
-- A node can pass over a parent for up to a minute after the trouble that made it do so. See [standbys](standbys.md#what-is-left).
+- A relay whose packets to the voters are dropped sends them about 14 a second for good, for its [standbys](standbys.md). 62e3f35c fell nearly silent.
 - A branch's summarizer wakes for every branch's commits, so 1,500 idle transactions on as many branches nearly tripled the CPU of a small commit. One goroutine for all branches would not.
 - Merges of one pair of busy branches through three voters stall for 2 to 6 s, near whole seconds, with and without [the gate](one-merge-at-a-time.md). `sourcePatience` is suspected, and was not traced.
 - The search for a backfill costs rows times dropped times kept columns: 7 to 8 s for 1,000 rows, with 100 of 300 columns dropped.

@@ -1311,10 +1311,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | open | [A full collection keeps the bytes of deleted data](full-collection-keeps-deleted-text.md) |
 | 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
 | 3 | fixed | [A relay that measures the voters under load does without a short cut for 20 minutes](load-costs-the-short-cut.md) |
+| 3 | open | [A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts](many-given-up-values-clash.md) |
 | 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
 | 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
+| 3 | open | [A node's pause from a path can outlast the trouble by a minute](pause-outlasts-its-trouble.md) |
 | 3 | fixed | [A pool keeps its connections to a stale replica](pool-stays-on-stale-replica.md) |
 | 3 | fixed | [A node's second address gets no datagrams](second-address-gets-no-datagrams.md) |
 | 3 | fixed | [A spatial index is listed as BTREE](spatial-index-is-listed-as-btree.md) |
+| 3 | fixed | [A relay whose dials to the voters are dropped holds hundreds of sockets](standbys-pile-up-sockets.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |

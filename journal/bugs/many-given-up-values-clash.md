@@ -1,0 +1,16 @@
+# A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts
+
+- **Grade:** 3
+- **State:** open
+
+**Found by** an independent, model-run test of [the fix for unique values that were held twice](unique-value-held-twice.md).
+
+**How it showed.** A transaction inserted 20,000 rows into a table with a unique key on a whole `TEXT`, and then changed their values, or rolled back to a savepoint.
+Another inserted 200 other values. The first got error 1213. With 9,000 rows, or with a `VARCHAR`, it committed. Nothing is lost.
+
+**Cause.** The values that it gave up are in its footprint, by their digests. A footprint of over 16,384 ranges joins neighbours, and digests have no order,
+so the joined ranges cover values that have nothing to do with them.
+
+**Fix.** None was built. A set of digests beside the ranges would end it.
+
+**Test.** It has no expected failure yet. The statements above show it every time.
