@@ -834,5 +834,5 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `merges.txt`, "both sides drop the same column and gain none" | It copied the dropped column into an older one, which clashes since the rule covers backfills | Demanded. It asserts that clash, and a case with ordinary edits asserts the merge |
 | `TestUnrelatedCommitsAreReadOnceAtMost`, `TestTheLeaderChecksATransactionThatItHasFarOvertaken` | They run without summaries | As strict: they test the fallback, at the same limits |
 | `TestBadFlagsAreNamed`; the changesets of `TestOrdinaryDatabasesDoTheSameWork` | `--replicas 0` has another message; they are a test of their own, with PostGIS | As strict. It skips without PostGIS, as it did without PostgreSQL |
-| The volumes of `test/faults` | They attach their loop device by `losetup` | No assertion changed. `mount -o loop` asks every loop device of the machine, and one that was stuck hung all tests of power loss |
+| The volumes of `test/faults` | They attach their loop device by `losetup` | Judged by its author alone. No assertion changed. `mount -o loop` asks every loop device of the machine, and one that was stuck hung all tests of power loss |
 | `TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble`, which is new | Its loss begins after the relay has joined; it lost a replica | The first is fair, since TCP never loses a request whole. **The second shrank the workload around [a real shortfall](bugs/pause-outlasts-its-trouble.md),** which is a known issue |

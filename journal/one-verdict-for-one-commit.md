@@ -48,6 +48,9 @@ The lasting case is a scripted one.
 **Cost.** A test has one core. The longest, with 100 seeds, took 394 s on a busy machine, so CI starts the simulations while it still compiles.
 All simulated tests took 20 minutes of processor time.
 
+The whole of `.ci/run` took 28 minutes at `a6c43394`, on 32 cores that other tests shared for its first half. The aim is 25. The race detector's lane took 10 minutes, and then that of
+`test/faults` 14, while half of the cores were idle for the last 7.
+
 The property tests take the order as `RAPID_SEED`. The other generated tests already had fixed seeds. What still draws at random outside a bubble makes
 only filler, unique names or a benchmark's input.
 
