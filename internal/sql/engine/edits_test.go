@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -62,6 +64,9 @@ var edits = []struct {
 	{"update-each", 1000, 1, func(ids []int, version int) string {
 		return fmt.Sprintf(`UPDATE nodes SET version = version + 1, changeset = %d, tags = '{"name": "Lane"}', geom = %s `+
 			"WHERE id = %d", version, placeOf(ids[0], version), ids[0])
+	}},
+	{"shift", 1, 1000, func(ids []int, _ int) string {
+		return "UPDATE nodes SET geom = ST_SRID(POINT(ST_Longitude(geom) + 0.001, ST_Latitude(geom)), 4326)" + amongIDs(ids)
 	}},
 	{"delete", 1, 1000, func(ids []int, _ int) string { return "DELETE FROM nodes" + amongIDs(ids) }},
 }
@@ -141,6 +146,28 @@ func TestAListOfKeysIsReadInOrderWithoutASort(t *testing.T) {
 		require.NotContains(t, im.ask("EXPLAIN PLAN "+query+"id", nil), "Sort")
 		for order, sorted := range map[string]string{"id": "id + 0", "id DESC": "-id", "changeset": "-id"} {
 			require.Equal(t, im.ask(query+sorted, nil), im.ask(query+order, nil), order)
+		}
+	}
+}
+
+func TestLongListsOfKeysFindWhatAScanDoes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16)) // so that some are idle
+	im, random := newImporter(t), rand.New(rand.NewPCG(1, 1))
+	ids := random.Perm(3000)
+	im.must(nodesTable, insertNodes(ids[:2500], 1), "UPDATE nodes SET changeset = IF(id < 1000, FLOOR(SQRT(id)), id DIV 3)",
+		"CREATE TABLE copies (id INT, changeset INT, KEY (id), KEY (changeset))",
+		"INSERT INTO copies SELECT id DIV 2, changeset FROM nodes", "BEGIN", "DELETE FROM nodes"+amongIDs(ids[:200]))
+	for _, count := range []int{32, 33, 1030, 2100} {
+		list := " IN (" + joinIDs(random.Perm(3000)[:count], ",", strconv.Itoa) + ") "
+		for _, query := range []string{
+			"SELECT id, tags FROM nodes WHERE id%s ORDER BY id DESC",
+			"SELECT id, tags FROM nodes WHERE changeset%s AND version = 1 ORDER BY changeset, id",
+			"SELECT changeset FROM nodes WHERE changeset%s ORDER BY changeset DESC LIMIT 900",
+			"SELECT * FROM copies WHERE changeset%s ORDER BY changeset, id",
+		} {
+			want := im.ask(fmt.Sprintf(query, " + 0"+list), nil)
+			require.Contains(t, want, "INT")
+			require.Equal(t, want, im.ask(fmt.Sprintf(query, list), nil), query)
 		}
 	}
 }

@@ -26,9 +26,9 @@ func expectPlainGeoJSON(t *testing.T) {
 	}
 }
 
-var searchedByUs = regexp.MustCompile(`point_tbl where st_intersects\(p, point\(0,0\)\) (= true|and st_)`)
+var searchedByUs = regexp.MustCompile(`point_tbl where st_intersects\(p, point\(0,0\)\) (= true|(and|or) st_)`)
 
-// expectMoreSpatialSearches has two plans use the index where the engine scans. The suite does not export those fields.
+// expectMoreSpatialSearches has three plans use the index where the engine scans. The suite does not export those fields.
 func expectMoreSpatialSearches() {
 	for i := range suite.SpatialIndexTests {
 		for _, test := range reflect.ValueOf(&suite.SpatialIndexTests[i]).Elem().FieldByName("tests").Seq2() {

@@ -152,7 +152,7 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 		if search, err = l.relation.begin(r.ctx, l.shapeCodec(reader), r.literals); err != nil {
 			return false, err
 		}
-		query.Box = &search.box
+		query.Area = &search.area
 	}
 	rows, err := reader.Select(r.ctx, query)
 	for err == nil {
@@ -188,9 +188,11 @@ func (l *lookup) shapeCodec(reader *table.Reader) layout.Codec {
 func (l *lookup) relates(r *run, search *spatialSearch) (bool, error) {
 	shape, err := r.inputs[l.source].reader.Decode(r.ctx, l.index.Declared[0], r.row[l.shape])
 	if err != nil {
-		return false, ErrDeclined
+		return false, r.failure(err)
 	}
-	return search.holds(r.ctx, shape)
+	search.row[0] = shape
+	result, err := search.call.Eval(r.ctx, search.row)
+	return result == true, r.failure(err)
 }
 
 func (l *lookup) finish(r *run) error { return l.next.finish(r) }

@@ -23,7 +23,8 @@ type path struct {
 
 func (a *path) findsOneRow() bool { return a.index.Unique && len(a.equal) == len(a.index.Declared) }
 
-func (a *path) isOneRange() bool { return a.list == nil && a.relation == nil && len(a.rest) == 0 }
+// isOneRange counts an area as one.
+func (a *path) isOneRange() bool { return a.list == nil && len(a.rest) == 0 }
 
 // rank is higher for a path that is likely to read fewer rows, and zero for one that reads all.
 func (a *path) rank() int {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dolthub/go-mysql-server/sql/types"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -155,7 +156,7 @@ func (p *planner) bindItems() bool {
 			}
 		case it.column.name != "":
 			c, ok := p.find(it.column)
-			if !ok {
+			if !ok || it.format != "" && !types.IsGeometry(p.describe(c).Codec.Type) {
 				return false
 			}
 			show(it, c)
@@ -270,5 +271,5 @@ func (p *planner) ending(paths []*path, width int) operator {
 		p.plan.streams = true
 		return show{}
 	}
-	return p.newHold(width, inOrder, sameOrder)
+	return p.newRowBuffer(width, inOrder, sameOrder)
 }

@@ -137,7 +137,7 @@ func (k argumentKind) take(l *literal) sql.Expression {
 
 // spatialSearch is a relation with its shape known. The engine's own function decides about each row.
 type spatialSearch struct {
-	box  geometry.Box
+	area geometry.Area
 	call sql.Expression
 	row  sql.Row
 }
@@ -154,19 +154,9 @@ func (r *relation) begin(ctx *sql.Context, column layout.Codec, literals []liter
 	if err != nil {
 		return nil, ErrDeclined
 	}
-	search, ok := spatial.SearchFor(ctx, call)
-	if !ok {
+	area := spatial.FixedArea(ctx, func(*expression.GetField) bool { return true }, call)
+	if area.Everywhere {
 		return nil, ErrDeclined
 	}
-	return &spatialSearch{box: search.Box, call: call, row: make(sql.Row, 1)}, nil
-}
-
-// holds leaves an error to the engine, which may never look at the row that has it.
-func (s *spatialSearch) holds(ctx *sql.Context, shape any) (bool, error) {
-	s.row[0] = shape
-	result, err := s.call.Eval(ctx, s.row)
-	if err != nil {
-		return false, ErrDeclined
-	}
-	return result == true, nil
+	return &spatialSearch{area: area, call: call, row: make(sql.Row, 1)}, nil
 }

@@ -36,8 +36,10 @@ type run struct {
 	offset, limit, shown int64
 	// constants has the outputs that are not columns.
 	constants []sqltypes.Value
-	reply     *Reply
-	send      func(*sqltypes.Result) error
+	// formats has a call for each output that has a format, and nil for the others.
+	formats []sql.Expression
+	reply   *Reply
+	send    func(*sqltypes.Result) error
 }
 
 // input is a source that is being read.
@@ -99,6 +101,14 @@ func (r *run) execute() error {
 	return ErrDeclined
 }
 
+// failure leaves a function's error to the engine, which may never look at the row that has it, unless rows have gone out.
+func (r *run) failure(err error) error {
+	if err != nil && r.shown == int64(len(r.reply.Rows)) {
+		return ErrDeclined
+	}
+	return err
+}
+
 // show adds a row to the reply. It passes a full batch to send, which may keep it.
 func (r *run) show(row [][]byte) error {
 	reply := r.reply
@@ -108,7 +118,7 @@ func (r *run) show(row [][]byte) error {
 		if o.kind != columnItem {
 			value = r.constants[i]
 		} else if field := row[o.register]; field != nil {
-			text, err := r.inputs[o.from.source].reader.AppendText(r.ctx, reply.text, o.from.position, field)
+			text, err := r.appendOutput(reply.text, i, field)
 			if err != nil {
 				return err
 			}

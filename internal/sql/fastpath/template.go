@@ -70,6 +70,8 @@ type item struct {
 	// column has only a qualifier for a star, and nothing for COUNT(*).
 	column columnName
 	total  totalKind
+	// format, if not empty, is the function that writes out the column's shapes.
+	format string
 	alias  string
 	// title is the text that names the result, if that depends on arg.
 	title string
@@ -248,7 +250,7 @@ func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 		return it, expr.EqualString("@@" + LastWriteVariable)
 	case *sqlparser.FuncExpr:
 		ok = only(expr, "Name Exprs Auth") && it.readCall(expr)
-		if it.kind == hashItem && it.alias == "" {
+		if (it.kind == hashItem || it.format != "" && it.arg != noSlot) && it.alias == "" {
 			it.title = named.InputExpression
 		}
 		return it, ok
@@ -268,6 +270,9 @@ func (it *item) readCall(call *sqlparser.FuncExpr) bool {
 		}
 		it.kind, it.arg = hashItem, slotOf(args[0])
 		return it.arg != noSlot
+	}
+	if _, isFormat := formats[call.Name.Lowered()]; isFormat {
+		return it.readFormat(call)
 	}
 	return it.readTotal(call)
 }

@@ -75,6 +75,27 @@ func TestColdReadsTakeFewRoundTripsAndLittleElse(t *testing.T) {
 	}
 }
 
+func TestAColdSearchByPlaceSendsForItsRowsTogether(t *testing.T) {
+	whole := newNode(t)
+	c := serve(t, Options{Node: whole}).connect("")
+	fillPlaces(c, 10_000)
+	c.must("CREATE TABLE roads (id INT PRIMARY KEY, name VARCHAR(300), g GEOMETRY NOT NULL SRID 0, SPATIAL KEY (g))",
+		"INSERT INTO roads SELECT id, name, LINESTRING(POINT(kind, other % 99), POINT(kind + 0.5, other % 99 + 1)) FROM p")
+	const search = "SELECT id, name FROM roads WHERE MBRIntersects(g, ST_MakeEnvelope(POINT(40, 40), POINT(55, 55)))"
+	// After some short searches the long one begins warm, and has taken candidates by the time that it first waits.
+	for shortSearches, roundTrips := range map[int]int{0: 30, 3: 20} {
+		far, server := serveFar(t, whole, nil)
+		for range shortSearches {
+			require.Equal(t, c.ask(search+" LIMIT 3"), server.connect("db").ask(search+" LIMIT 3"))
+		}
+		assert.LessOrEqual(t, far.Fetched(), 100)
+		before := far.RoundTrips()
+		require.Equal(t, c.ask(search), server.connect("db").ask(search))
+		t.Logf("%d round trips, %d chunks", far.RoundTrips()-before, far.Fetched())
+		assert.LessOrEqual(t, far.RoundTrips()-before, roundTrips)
+	}
+}
+
 func TestAColdSearchChecksTheOrderOfAnIndexInFewRoundTrips(t *testing.T) {
 	whole := newNode(t)
 	c := serve(t, Options{Node: whole}).connect("")

@@ -21,6 +21,8 @@ type arguments struct {
 	err    error
 	// scratch holds the shapes of the first two arguments, and keeps their memory from one row to the next.
 	scratch [2]geometry.Shape
+	// scratchOf has their values. One side of a join, or one row under an OR, comes many times in succession.
+	scratchOf [2]any
 }
 
 var argumentPool = sync.Pool{New: func() any { return new(arguments) }}
@@ -153,6 +155,9 @@ func (a *arguments) shape(i int) *geometry.Shape {
 	if prepared := a.call.prepared[i].Load(); prepared != nil {
 		return prepared
 	}
+	if isSameValue(a.values[i], a.scratchOf[i]) {
+		return &a.scratch[i]
+	}
 	g := a.geometry(i)
 	if _, constant := a.call.args[i].(*expression.Literal); constant && a.err == nil {
 		shape := geometry.New(g)
@@ -160,8 +165,27 @@ func (a *arguments) shape(i int) *geometry.Shape {
 		return shape
 	}
 	a.scratch[i].Reset(g)
+	a.scratchOf[i] = g
 	return &a.scratch[i]
 }
+
+// isSameValue knows the commonest large shapes by their memory, which never changes.
+func isSameValue(a, b any) bool {
+	switch a := a.(type) {
+	case types.LineString:
+		b, _ := b.(types.LineString)
+		return a.SRID == b.SRID && isSameSlice(a.Points, b.Points)
+	case types.Polygon:
+		b, _ := b.(types.Polygon)
+		return a.SRID == b.SRID && isSameSlice(a.Lines, b.Lines)
+	case types.MultiPolygon:
+		b, _ := b.(types.MultiPolygon)
+		return a.SRID == b.SRID && isSameSlice(a.Polygons, b.Polygons)
+	}
+	return false
+}
+
+func isSameSlice[Part any](a, b []Part) bool { return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] }
 
 // shapes gives the first two arguments, which must be in one reference system, or false if they are unfit.
 func (a *arguments) shapes() (first, second *geometry.Shape, ok bool) {

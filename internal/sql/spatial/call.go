@@ -31,6 +31,8 @@ type function struct {
 	withLast sql.Type
 	// needsContact marks a relation that holds only between shapes whose boxes meet, so that an index can serve it.
 	needsContact bool
+	// ruler is nil except for a distance, which an index can serve too.
+	ruler ruler
 	// evaluate reports failure through arguments.fail.
 	evaluate func(a *arguments) any
 }
@@ -107,10 +109,7 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	a := newArguments(ctx, c)
 	defer argumentPool.Put(a)
 	for _, arg := range c.args {
-		v, err := arg.Eval(ctx, row)
-		if err == nil {
-			v, err = sql.UnwrapAny(ctx, v)
-		}
+		v, err := evaluate(ctx, arg, row)
 		if v == nil || err != nil {
 			return nil, err
 		}
@@ -126,4 +125,18 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 		return nil, newError(erNotSupported, "%s is not supported here: %v", c.name, a.err)
 	}
 	return nil, a.err
+}
+
+func evaluate(ctx *sql.Context, arg sql.Expression, row sql.Row) (any, error) {
+	v, err := arg.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	return sql.UnwrapAny(ctx, v)
+}
+
+// IsCall picks the calls of spatial functions.
+func IsCall(e sql.Expression) bool {
+	_, ok := e.(*call)
+	return ok
 }

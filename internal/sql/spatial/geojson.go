@@ -88,8 +88,15 @@ func geoJSONOf(g value, boxed bool) object {
 }
 
 func coordinatesOf(g value) (coordinates []any) {
-	if p, ok := g.(types.Point); ok {
-		return []any{p.X, p.Y}
+	switch g := g.(type) {
+	case types.Point:
+		return []any{g.X, g.Y}
+	case types.LineString: // which has nearly all vertices, so they share their memory
+		numbers, pairs := make([]any, 2*len(g.Points)), make([]any, len(g.Points))
+		for i, p := range g.Points {
+			numbers[2*i], numbers[2*i+1], pairs[i] = p.X, p.Y, numbers[2*i:2*i+2:2*i+2]
+		}
+		return pairs
 	}
 	for _, part := range partsOf(g) {
 		coordinates = append(coordinates, coordinatesOf(part))

@@ -16,8 +16,8 @@ import (
 // measures has the functions that compute something from a whole shape.
 func measures() map[string]function {
 	return map[string]function{
-		"st_distance":        {least: 2, most: 3, result: types.Float64, evaluate: distance},
-		"st_distance_sphere": {least: 2, most: 3, result: types.Float64, evaluate: distanceOnSphere},
+		"st_distance":        {least: 2, most: 3, result: types.Float64, evaluate: distance, ruler: distanceRuler},
+		"st_distance_sphere": {least: 2, most: 3, result: types.Float64, evaluate: distanceOnSphere, ruler: sphereRuler},
 		"st_length":          length(lineKind, multiLineKind),
 		"st_perimeter":       length(polygonKind, multiPolygonKind), // Dolt has it, and MySQL has not
 		"st_area": ofShape(types.Float64, func(a *arguments, s *geometry.Shape) any {
@@ -132,32 +132,54 @@ func distance(a *arguments) any {
 	return a.inUnit(length, first.SRID(), 2)
 }
 
+func distanceRuler(a *arguments) (geometry.Box, float64) {
+	shape, length := a.shape(0), 1.0
+	if globe := shape.Box().Globe; globe != nil {
+		length = geometry.LeastRadius(globe)
+	}
+	perUnit, _ := a.inUnit(length, shape.SRID(), 2).(float64)
+	return shape.Box(), perUnit
+}
+
 // defaultRadius is the one that MySQL takes for SRID 0, in metres.
 const defaultRadius = 6_370_986
 
-func distanceOnSphere(a *arguments) any {
+// onSphere reads the arguments of ST_Distance_Sphere. The places are in degrees.
+func (a *arguments) onSphere() (places [2][]types.Point, radius float64) {
 	first, _, _ := a.shapes()
 	globe, radius := srs.GlobeOf(srs.WGS84), float64(defaultRadius)
 	if own := srs.GlobeOf(first.SRID()); own != nil {
 		globe, radius = own, own.MeanRadius()
 	} else if first.SRID() != 0 {
-		return a.fail(erNotForCartesian, "%s needs longitudes and latitudes, not a projection")
+		a.fail(erNotForCartesian, "%s needs longitudes and latitudes, not a projection")
 	}
 	if a.has(2) {
 		radius = a.number(2)
 	}
 	if radius <= 0 {
-		return a.fail(erNonPositiveRadius, "%s needs a radius above zero")
+		a.fail(erNonPositiveRadius, "%s needs a radius above zero")
 	}
-	var places [2][]types.Point
 	for i := range places {
 		g := a.unchecked(i)
 		if kind := kindOf(g); kind != pointKind && kind != multiPointKind {
-			return a.fail(erNotForCartesian, "%s takes points, not a %s", kind)
+			a.fail(erNotForCartesian, "%s takes points, not a %s", kind)
 		}
 		a.checkPlaces(g, globe.HalfTurn)
 		eachVertex(g, func(p types.Point) { places[i] = append(places[i], globe.InDegrees(p)) })
 	}
+	return places, radius
+}
+
+func sphereRuler(a *arguments) (geometry.Box, float64) {
+	_, radius := a.onSphere()
+	if a.err == nil && a.shape(0).SRID() == 0 {
+		return geometry.New(a.unchecked(0).SetSRID(srs.WGS84)).Box(), radius
+	}
+	return a.shape(0).Box(), radius
+}
+
+func distanceOnSphere(a *arguments) any {
+	places, radius := a.onSphere()
 	least := math.Inf(1)
 	for _, p := range places[0] {
 		for _, q := range places[1] {

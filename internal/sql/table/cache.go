@@ -23,11 +23,14 @@ type Cache struct {
 	foreignKeys *addrcache.Cache[[]serial.ForeignKey]
 	// located has the address of a table, or zero, by Name.in.
 	located *addrcache.Cache[chunk.Addr]
+	// covers, by a table's address, and extents are for a sieve.
+	covers  *addrcache.Cache[*tree.Cover]
+	extents *addrcache.Cache[extents]
 }
 
 // NewCache returns a cache of about maxBytes, tree nodes included, which it takes only as it fills.
 func NewCache(maxBytes int64) *Cache {
-	const overhead, locatedBytes = 400, 80
+	const overhead, locatedBytes, extentBytes = 400, 80, 40
 	return &Cache{
 		nodes: tree.NewCache(maxBytes * 10 / 16),
 		roots: addrcache.New(maxBytes/32, 512,
@@ -37,6 +40,8 @@ func NewCache(maxBytes int64) *Cache {
 		foreignKeys: addrcache.New(maxBytes/128, 4<<10,
 			func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
 		located: addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
+		covers:  addrcache.New(maxBytes/128, 4<<10, func(c *tree.Cover) int { return overhead + c.Bytes() }),
+		extents: addrcache.New(maxBytes/16, 4<<10, func(e extents) int { return extentBytes * len(e) }),
 	}
 }
 

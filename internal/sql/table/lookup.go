@@ -40,8 +40,10 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 			return nil, fmt.Errorf("index %s cannot serve this lookup", wanted.Name)
 		}
 		read.rows.rechecked = wanted.Declared
-		if box, ok := boxOf(lookup, ranges); ok && wanted.Searchable {
-			read.rows.spans = []span{{box: &cellSearch{box: box}}}
+		if area, ok := areaOf(ranges); ok {
+			if position, read.rows.spans, err = t.spansOver(ctx, table, position, area); err != nil {
+				return nil, err
+			}
 		} else if !wanted.Searchable || wanted.Spatial || wanted.HasJSONText && mayMissNumbers(ranges) {
 			position, read.rows.spans = 0, scanFor(lookup, ranges)
 		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {

@@ -24,8 +24,8 @@ type Query struct {
 	Equal [][]byte
 	// Lower and Upper limit the key column after those.
 	Lower, Upper Bound
-	// Box, if not nil, takes the place of those in a spatial index. It selects the shapes that may touch it.
-	Box     *geometry.Box
+	// Area, if not nil, takes the place of those in a spatial index. It selects the shapes that may touch it.
+	Area    *geometry.Area
 	Reverse bool
 	// Columns are the positions in the schema to return.
 	Columns []int
@@ -55,7 +55,7 @@ func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query)
 	bounded := q.Lower.Field != nil || q.Upper.Field != nil
 	serves := index.IsOrdered() &&
 		(len(q.Equal) < len(index.Declared) || len(q.Equal) == len(index.Declared) && !bounded)
-	if q.Box != nil {
+	if q.Area != nil {
 		serves = index.Spatial && index.Searchable
 	}
 	if !serves {
@@ -75,10 +75,13 @@ func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query)
 	key := s.spans[0].key
 	s.spans[0] = newSpan(fields)
 	s.spans[0].key = key
-	if q.Box != nil {
-		s.spans[0].box = &cellSearch{box: *q.Box}
-	}
 	s.rows = Rows{spans: s.spans[:], reverse: q.Reverse, rowKey: s.rows.rowKey, outputs: s.rows.outputs}
+	if q.Area != nil {
+		var err error
+		if position, s.rows.spans, err = t.spansOver(ctx, table, position, *q.Area); err != nil {
+			return nil, err
+		}
+	}
 	return &s.rows, t.start(ctx, &s.rows, table, position, q.Columns)
 }
 

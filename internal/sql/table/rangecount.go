@@ -16,10 +16,15 @@ func (t *Table) RowsIn(ctx *sql.Context, lookup sql.IndexLookup) (rows float64, 
 		return 0, false
 	}
 	position := table.indexNamed(storedName(lookup.Index))
-	if position < 0 || !table.index(position).Searchable || table.index(position).Spatial {
+	if position < 0 || !table.index(position).Searchable {
 		return 0, false
 	}
 	index := table.index(position)
+	if area, ok := areaOf(ranges); ok {
+		return t.entriesOver(ctx, table, position, area)
+	} else if index.Spatial {
+		return 0, false
+	}
 	spans, err := spansOf(ctx, index, ranges)
 	if err != nil {
 		return 0, false

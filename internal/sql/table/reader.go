@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -49,7 +50,7 @@ type Commit struct {
 type Reader struct {
 	table    Table
 	contents *contents
-	// root stands in for the Root of a table that was opened without one. It has only its storage.
+	// root stands in for the Root of a table that was opened without one. It has only its storage and cache.
 	root      Root
 	selection selection
 	scratch   tree.Scratch
@@ -71,7 +72,7 @@ func (r *Reader) Open(ctx context.Context, at Commit, name *Name) bool {
 	if err != nil || addr.IsZero() {
 		return false
 	}
-	r.root.storage.Source = r.source(at)
+	r.root.storage.Source, r.root.store.Cache = r.source(at), at.Cache
 	if r.contents, err = at.Cache.table(ctx, r.root.storage.Source, name.text, addr); err != nil {
 		return false
 	}
@@ -129,6 +130,10 @@ func (r *Reader) AppendText(ctx *sql.Context, dst []byte, column int, field []by
 	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
 		content, err := codec.Content(ctx, &r.table.root.storage, field)
 		return append(dst, content...), err
+	case e == tuple.AdaptiveGeometry:
+		if content, blob, err := tuple.Content(e, field); err == nil && blob.IsZero() && geometry.IsStoredAsSent(content) {
+			return append(dst, content...), nil
+		}
 	case len(field) != e.Width():
 	case e == tuple.Int8, e == tuple.Int16, e == tuple.Int32, e == tuple.Int64:
 		return strconv.AppendInt(dst, tuple.Int(field), 10), nil

@@ -39,8 +39,9 @@ type Rows struct {
 	// cursor is on the entry last read, or nil before a span.
 	cursor *tree.Cursor
 	// seen counts the entries that the cursor has been on. Next hands the rest of a long span to pieces.
-	seen   int
-	pieces *pieces
+	seen     int
+	pieces   *pieces
+	foreread *foreread
 	// partial, unless it is nil, will put what the cursor has passed into the footprint.
 	partial *partialRead
 	// scouted is how many of the coming entries a scout has seen, and scouting how far it last went.
@@ -112,11 +113,8 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 		return false, err
 	}
 	current := &r.spans[0]
-	entry, err := r.nextEntry(ctx, current)
-	if err != nil || !entry.Exists() {
-		return false, err
-	}
-	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.filter.Passes(r) {
+	var err error
+	if r.row, err = r.nextRow(ctx); err != nil || !r.row.Exists() || !r.filter.Passes(r) {
 		return false, err
 	}
 	if current.recheck != nil {
@@ -198,32 +196,6 @@ func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
 		r.cursor, err = t.Seek(ctx, reached)
 	}
 	return err
-}
-
-// skipToBox moves the cursor on until its cell touches box, jumping over the stretches of the curve that lie outside.
-func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
-	for r.cursor.Valid() {
-		field := tuple.Tuple(r.cursor.Key()).Field(0)
-		if len(field) != len(tuple.Cell{}) {
-			return fmt.Errorf("%w: index %s has an entry without a cell", tuple.ErrMalformed, r.index.Name)
-		}
-		next, ok := box.next(tuple.Cell(field))
-		if !ok {
-			r.cursor = nil
-			return nil
-		} else if next == tuple.Cell(field) {
-			return nil
-		}
-		locate := func(key tuple.Tuple) int { return r.index.Order[0].Compare(key.Field(0), next[:]) }
-		skipped, err := r.cursor.SkipInLeaf(func(key []byte) (bool, error) { return locate(key) != below, nil })
-		if !skipped && err == nil {
-			err = r.seek(ctx, locate)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (r *Rows) rowOf(ctx *sql.Context, entry layout.Row) (layout.Row, error) {

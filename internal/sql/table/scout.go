@@ -68,6 +68,14 @@ func (r *Rows) scout(ctx *sql.Context, count int) error {
 		scout.cursor = r.cursor.Clone()
 	}
 	var entries []layout.Row
+	if box := spans[0].box; box != nil {
+		for _, c := range box.candidates {
+			entries = append(entries, layout.Row{Key: c.key})
+		}
+		if box.ended {
+			scout.finishSpan()
+		}
+	}
 	for len(entries) < count && len(scout.spans) > 0 {
 		entry, err := scout.nextEntry(ctx, &scout.spans[0])
 		if err != nil {

@@ -2,7 +2,8 @@ package table
 
 import (
 	"bytes"
-	"math"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,10 +11,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
-	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -24,13 +25,10 @@ func (t *Table) spatialLookup(ctx *sql.Context, l *layout.Layout, filters []sql.
 		if !index.Spatial || !index.Searchable || index.Predicate != "" {
 			continue
 		}
-		for _, filter := range filters {
-			search, ok := spatial.SearchFor(ctx, filter)
-			if !ok || l.ColumnByName(search.Column.Name()) != index.Declared[0] || listsKeys(l, filters) {
-				continue
-			}
-			corners := rangeOf(search.Box, l.Columns[index.Declared[0]].Codec.Type)
-			return sql.IndexLookup{Index: t.newIndex(l, index), Ranges: corners, IsSpatialLookup: true}, true
+		isColumn := func(field *expression.GetField) bool { return l.ColumnByName(field.Name()) == index.Declared[0] }
+		if area := spatial.FixedArea(ctx, isColumn, filters...); !area.Everywhere && !listsKeys(l, filters) {
+			key := sql.MySQLRangeCollection{{sql.ClosedRangeColumnExpr(area, area, spatial.AreaType)}}
+			return sql.IndexLookup{Index: t.newIndex(l, index), Ranges: key, IsSpatialLookup: true}, true
 		}
 	}
 	return sql.IndexLookup{}, false
@@ -52,63 +50,96 @@ func listsKeys(l *layout.Layout, filters []sql.Expression) bool {
 	})
 }
 
-// rangeOf carries a box through the engine's plan to boxOf.
-func rangeOf(box geometry.Box, column sql.Type) sql.MySQLRangeCollection {
-	low, high := types.Point{X: box.West, Y: box.South}, types.Point{X: box.East, Y: box.North}
-	if box.Globe != nil {
-		low.SRID, high.SRID = box.Globe.SRID, box.Globe.SRID
+// areaOf recognises a search for the shapes that may touch an area. The engine tests each of them itself.
+func areaOf(ranges []sql.MySQLRange) (area geometry.Area, ok bool) {
+	if len(ranges) == 1 && len(ranges[0]) == 1 {
+		from, _ := ranges[0][0].LowerBound.(sql.Below)
+		area, ok = from.Key.(geometry.Area)
 	}
-	return sql.MySQLRangeCollection{{{
-		LowerBound: sql.Below{Key: low, Typ: column}, UpperBound: sql.Above{Key: high, Typ: column}, Typ: column,
-	}}}
+	return area, ok
 }
 
-// boxOf recognises a search for the shapes that may touch a box. The engine tests each of them itself.
-func boxOf(lookup sql.IndexLookup, ranges []sql.MySQLRange) (box geometry.Box, ok bool) {
-	if !lookup.IsSpatialLookup || len(ranges) != 1 {
-		return box, false
+// spansOver returns the spans that have an area's shapes, and their map: the spatial index at position, or the rows.
+func (t *Table) spansOver(ctx *sql.Context, table *contents, position int, area geometry.Area) (int, []span, error) {
+	index := table.index(position)
+	switch {
+	case area.Everywhere || !index.Searchable:
+		return 0, []span{{}}, nil
+	case area.Boxes == nil:
+		return position, nil, nil
 	}
-	from, _ := ranges[0][0].LowerBound.(sql.Below)
-	to, _ := ranges[0][0].UpperBound.(sql.Above)
-	low, hasLow := from.Key.(types.Point)
-	high, hasHigh := to.Key.(types.Point)
-	box = geometry.Box{West: low.X, South: low.Y, East: high.X, North: high.Y, Globe: srs.GlobeOf(low.SRID)}
-	return box, hasLow && hasHigh
+	if other, err := t.isInOtherSystem(ctx, table, index.Declared[0], area.SRID); other || err != nil {
+		return 0, []span{{}}, err
+	}
+	sieve, err := t.newSieve(ctx, table, index)
+	return position, []span{{box: &cellSearch{area: area, sieve: sieve}}}, err
 }
 
-// cellSearch selects the cells of a spatial index that may hold shapes which meet a box.
-//
-// As in Dolt, a shape's cell holds its vertices. On the globe its edges may leave the cell, by an amount that the
-// cell's size bounds, so each level is searched with its own margin. A shape that crosses the date line or goes around
-// a pole has longitudes of both signs. That puts it in the one cell of the top level, which every search reads.
-type cellSearch struct {
-	box geometry.Box
-	// The first count of the rectangles serve the cells of one level.
-	level      byte
-	rectangles [2]geometry.Box
-	count      int
+// isInOtherSystem lets the first row stand for a column that declares no SRID. A search in the wrong system must fail
+// as a scan does, rather than find nothing.
+func (t *Table) isInOtherSystem(ctx *sql.Context, table *contents, position int, srid uint32) (bool, error) {
+	column := &table.layout.Columns[position]
+	if typed, ok := column.Codec.Type.(sql.SpatialColumnType); !ok || column.Virtual {
+		return false, nil
+	} else if _, declared := typed.GetSpatialTypeSRID(); declared {
+		return false, nil
+	}
+	rows := t.glance(table, 0, span{})
+	if found, err := rows.Advance(ctx); !found {
+		return true, err // any rows are pending, and so few
+	}
+	value, err := column.Codec.Decode(ctx, rows.storage, rows.row.At(column.Place))
+	shape, ok := value.(types.GeometryValue)
+	return ok && shape.GetSRID() != srid, err
 }
 
-// next returns the first selected cell, from the given one on.
-func (s *cellSearch) next(from tuple.Cell) (next tuple.Cell, found bool) {
-	for ; from[0] <= tuple.TopLevel; from = (tuple.Cell{from[0] + 1}) {
-		if s.count == 0 || s.level != from[0] {
-			// Adjacent longitudes are at most 2^-45 degrees apart, and a cell is 2^level of them wide.
-			s.level = from[0]
-			s.rectangles, s.count = s.box.VertexBoxes(math.Ldexp(1, int(s.level)-45))
+// skipToBox moves the cursor on until its cell is selected, jumping over the stretches of the curve that lie outside.
+func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
+	for r.cursor.Valid() {
+		field := tuple.Tuple(r.cursor.Key()).Field(0)
+		if len(field) != len(tuple.Cell{}) || field[0] > tuple.TopLevel {
+			return fmt.Errorf("%w: index %s has an entry without a cell", tuple.ErrMalformed, r.index.Name)
 		}
-		for _, r := range s.rectangles[:s.count] {
-			if s.box.Globe.IsStoredSwapped() {
-				r.West, r.South, r.East, r.North = r.South, r.West, r.North, r.East
+		next := box.next(tuple.Cell(field))
+		if next == tuple.Cell(field) {
+			if !box.coarse || box.sieve == nil {
+				return nil
 			}
-			cell, ok := tuple.Box{MinX: r.West, MinY: r.South, MaxX: r.East, MaxY: r.North}.NextCell(from)
-			if ok && cell[0] == s.level && (!found || bytes.Compare(cell[:], next[:]) < 0) {
-				next, found = cell, true
+			misses := box.sieve.misses(r.cursor.Slot(), &box.area)
+			if misses == 0 {
+				return nil
 			}
+			if err := cmp.Or(turns.SmallStep(ctx), r.cursor.Pass(ctx, misses)); err != nil {
+				return err
+			}
+			continue
 		}
-		if found {
-			break
+		reached := func(key []byte) (bool, error) { return bytes.Compare(tuple.Tuple(key).Field(0), next[:]) >= 0, nil }
+		if err := r.cursor.SkipTo(ctx, reached); err != nil {
+			return err
 		}
 	}
-	return next, found
+	return nil
+}
+
+// entriesOver is RowsIn for a spatial index. It has to pass each entry, so it gives up where a scan would be as good.
+func (t *Table) entriesOver(ctx *sql.Context, table *contents, position int, area geometry.Area) (float64, bool) {
+	const fewEntries, rowsPerLookup = 32, 16
+	if area.Everywhere {
+		return 0, false
+	}
+	rows := t.glance(table, position, span{box: &cellSearch{area: area}})
+	for count := range max(fewEntries, table.count/rowsPerLookup) {
+		if entry, err := rows.nextEntry(ctx, &rows.spans[0]); !entry.Exists() {
+			return float64(count), err == nil
+		}
+	}
+	return 0, false
+}
+
+// glance is a read that only helps to choose another. It sees no pending edits, and no transaction protects it.
+func (t *Table) glance(table *contents, position int, s span) *Rows {
+	return &Rows{
+		storage: &t.root.storage, table: table, position: position, index: table.index(position), spans: []span{s},
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"sort"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Predicate marks a place among the keys: it is false for all keys before the place, and true from there on.
@@ -11,11 +13,10 @@ type Predicate func(key []byte) (bool, error)
 
 // Cursor is at an entry, or just off either end, from where it can step back in. After an error it must not be used.
 type Cursor struct {
-	source  Source
-	path    []frame // from the root to a leaf
-	leaf    *frame
-	inline  [5]frame
-	touched byte
+	source Source
+	path   []frame // from the root to a leaf
+	leaf   *frame
+	inline [5]frame
 	// ahead is nil until the cursor leaves a leaf, and stays so if all chunks are on this node.
 	ahead   *Ahead
 	unaided bool
@@ -107,14 +108,33 @@ func (c *Cursor) Value() []byte { return c.leaf.node.values.at(c.leaf.index) }
 // Next moves to the following entry, or off the end.
 func (c *Cursor) Next(ctx context.Context) error { return c.step(ctx, 1) }
 
-// SkipInLeaf moves on to the first entry for which reached is true, and reports false if its leaf has none.
-func (c *Cursor) SkipInLeaf(reached Predicate) (bool, error) {
-	i, err := c.leaf.node.search(c.leaf.index, reached)
-	if err != nil || i == c.leaf.node.count {
-		return false, err
+// SkipTo is Seek for a place that is not before c. It climbs no higher than it must.
+func (c *Cursor) SkipTo(ctx context.Context, reached Predicate) (err error) {
+	turn := len(c.path) - 1
+	for ; turn > 0; turn-- {
+		above := c.path[turn-1]
+		if isBelow, err := reached(above.node.keys.at(above.index)); err != nil {
+			return err
+		} else if isBelow {
+			break
+		}
+		c.ahead = nil
 	}
-	c.leaf.index = i
-	return true, nil
+	for t := (Tree{Source: c.source, Root: c.path[0].node}); ; turn++ {
+		f := &c.path[turn]
+		if f.index, err = f.node.search(f.index, reached); err != nil || f == c.leaf {
+			return err
+		}
+		f.index = min(f.index, f.node.count-1)
+		child, err := t.searchChild(ctx, f.node, f.index)
+		if err != nil {
+			return err
+		}
+		c.path[turn+1] = frame{node: child}
+		if child.level == 0 {
+			chunk.Touch(child.keys.data)
+		}
+	}
 }
 
 // Prev moves to the preceding entry, or off the start.
@@ -151,18 +171,8 @@ func (c *Cursor) step(ctx context.Context, direction int) error {
 			c.path[turn+1].index = n.count - 1
 		}
 	}
-	c.touched = touch(c.leaf.node.data)
+	chunk.Touch(c.leaf.node.data)
 	return nil
-}
-
-// touch reads a byte of each line of a leaf that a scan has come to. The CPU fetches those lines together, where
-// reading the entries would wait for one after another. The result only keeps the compiler from dropping the reads.
-func touch(data []byte) (sum byte) {
-	const cacheLine = 64
-	for i := 0; i < len(data); i += cacheLine {
-		sum += data[i]
-	}
-	return sum
 }
 
 // Entry is a key with its value.

@@ -68,11 +68,7 @@ func (read orderedReader) inOrder(ctx *sql.Context, node sql.Node, order sql.Sor
 			return nil, nil
 		}
 	case *plan.Project:
-		sources := make(map[sql.ColumnId]sql.Expression)
-		for _, result := range n.Projections {
-			sources[plantree.ColumnID(result)] = plantree.WithoutAlias(result)
-		}
-		order = orderBySources(order, sources)
+		order = orderUnder(n, order)
 	case *plan.SubqueryAlias:
 		order = orderBySources(order, passedOn(ctx, n, resultsOf(ctx, n.Child)))
 	default:
@@ -105,6 +101,15 @@ func resultsOf(ctx *sql.Context, query sql.Node) (results []sql.Expression) {
 		}
 	}
 	return results
+}
+
+// orderUnder says an order of a projection's results by the columns of its input.
+func orderUnder(project *plan.Project, order sql.SortConditions) sql.SortConditions {
+	sources := make(map[sql.ColumnId]sql.Expression)
+	for _, result := range project.Projections {
+		sources[plantree.ColumnID(result)] = plantree.WithoutAlias(result)
+	}
+	return orderBySources(order, sources)
 }
 
 func orderBySources(order sql.SortConditions, sources map[sql.ColumnId]sql.Expression) sql.SortConditions {

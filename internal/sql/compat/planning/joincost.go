@@ -22,6 +22,8 @@ const (
 	// The shares of its rows that a table has left after an equality, and after any other condition.
 	equalShare, otherShare = 0.02, 0.3
 	searchCost, keepCost   = 2, 4
+	// placeShare is the most of a table that is taken to lie at one shape of another.
+	placeShare = 0.001
 	// smallTable is read whole rather than searched for more rows than it has.
 	smallTable = 1000
 	// maxBeginnings bounds the members from which a chain is tried.
@@ -49,12 +51,7 @@ func sizeOf(ctx *sql.Context, node sql.Node, conditions []sql.Expression) (size 
 		}
 		size.left = min(size.left, mostRowsOf(node))
 	}
-	if index, keys := bestIndex(
-		ctx,
-		node,
-		equalitiesOn(ctx, node, conditions),
-	); index != nil &&
-		isWholeKey(index, keys) {
+	if fixesWholeKey(ctx, node, conditions) {
 		return tableSize{size.all, 1, 1}
 	}
 	size.left = leftAfter(size.left, conditions)
@@ -65,39 +62,46 @@ func sizeOf(ctx *sql.Context, node sql.Node, conditions []sql.Expression) (size 
 	return size
 }
 
+func fixesWholeKey(ctx *sql.Context, node sql.Node, conditions []sql.Expression) bool {
+	index, keys := bestIndex(ctx, node, equalitiesOn(ctx, node, conditions))
+	return index != nil && isWholeKey(index, keys)
+}
+
 // measure corrects a size by the true count of the rows that an index finds, since a constant may be a key or a flag.
 func (p planner) measure(ctx *sql.Context, node sql.Node, conditions []sql.Expression, size tableSize) tableSize {
 	table := plantree.TableOf(node)
 	if table == nil || storedTableOf(node) == nil || len(conditions) == 0 {
 		return size
 	}
-	if index, keys := bestIndex(
-		ctx,
-		node,
-		equalitiesOn(ctx, node, conditions),
-	); index != nil &&
-		isWholeKey(index, keys) {
+	if fixesWholeKey(ctx, node, conditions) {
 		return size
 	}
 	read, err := p.readOnce(ctx, node, conditions)
 	if err != nil {
 		return size // the error comes again when the table is planned
 	}
-	others := plantree.ConditionsOf(ctx, read)
-	for len(read.Children()) == 1 {
-		read = read.Children()[0]
-	}
-	search, ok := read.(*plan.IndexedTableAccess)
-	if !ok || !search.IsStatic() {
-		return size
-	}
-	if lookup, _, err := search.GetLookup(ctx, nil); err == nil {
-		if rows, known := table.RowsIn(ctx, lookup); known {
+	if search := searchUnder(read); search != nil && search.IsStatic() {
+		if rows, known := rowsFoundBy(ctx, search); known {
 			size.read = max(1, min(rows, size.all))
-			size.left = leftAfter(size.read, others)
+			size.left = leftAfter(size.read, plantree.ConditionsOf(ctx, read))
 		}
 	}
 	return size
+}
+
+func rowsFoundBy(ctx *sql.Context, search *plan.IndexedTableAccess) (rows float64, known bool) {
+	lookup, _, err := search.GetLookup(ctx, nil)
+	if table := plantree.TableOf(search); table != nil && err == nil {
+		return table.RowsIn(ctx, lookup)
+	}
+	return 0, false
+}
+
+// placeSearchCost is that of a search of a spatial index that finds nothing: one for each level of cells that is in
+// use, and the shapes in large cells.
+func placeSearchCost(all float64) float64 {
+	const levels = 8
+	return levels*searchCost + math.Sqrt(all)/4
 }
 
 func leftAfter(rows float64, conditions []sql.Expression) float64 {
@@ -210,6 +214,27 @@ func (t *joinTree) extend(ctx *sql.Context, c chain) chain {
 
 // chooseMethod gives a step an index if that is better than to keep the member's rows in memory.
 func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, c chain) (rows, cost float64, held bond) {
+	m := step.member
+	rows, cost, held = t.chooseByValues(ctx, step, c)
+	place := placeSearchOn(ctx, m.node, step.on)
+	if place == nil {
+		return rows, cost, held
+	}
+	matches := max(1, m.size.all*min(placeShare, 1/c.rows))
+	searched := c.rows * (placeSearchCost(m.size.all) + matches)
+	found := max(1, c.rows*matches*m.size.left/m.size.all)
+	if m.optional {
+		found = max(found, c.rows)
+	}
+	if searched+found >= cost+rows {
+		return rows, cost, held
+	}
+	step.index, step.keys, step.servesAll = place.index, place.keys(), true
+	return found, searched, max(held, tied)
+}
+
+// chooseByValues is chooseMethod without spatial indexes.
+func (t *joinTree) chooseByValues(ctx *sql.Context, step *joinStep, c chain) (rows, cost float64, held bond) {
 	m, before := step.member, c.rows
 	if p := newPairing(ctx, m.node, step.on); p.band != nil {
 		return max(before, m.size.left), m.size.read + keepCost*m.size.left + before, tied

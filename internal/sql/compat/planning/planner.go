@@ -41,6 +41,8 @@ type planner struct {
 	chooseIndex func(*sql.Context, sql.Node) (sql.Node, error)
 	// keepsColumns is set for an UPDATE, which finds the columns of a join by their written places.
 	keepsColumns bool
+	// writes is set for an UPDATE or a DELETE, whose rows may pass only through the engine's own nodes.
+	writes bool
 }
 
 func withOurPlanner(optimize analyzer.RuleFunc) analyzer.RuleFunc {
@@ -53,6 +55,7 @@ func withOurPlanner(optimize analyzer.RuleFunc) analyzer.RuleFunc {
 		}
 		var p planner
 		_, p.keepsColumns = root.(*plan.Update)
+		p.writes = p.keepsColumns || plantree.IsOfNodeType[*plan.DeleteFrom](root)
 		p.chooseIndex = func(ctx *sql.Context, filter sql.Node) (sql.Node, error) {
 			searched, _, err := optimize(ctx, a, filter, scope, selector, flags)
 			return searched, err
@@ -83,6 +86,14 @@ func (p planner) where(ctx *sql.Context, node sql.Node, conditions []sql.Express
 		if node, conditions, err = moveIntoDerived(ctx, n, conditions); err != nil {
 			return nil, err
 		}
+	case *plan.Limit:
+		if nearest, err := p.withNearestRows(ctx, n); err != nil {
+			return nil, err
+		} else if nearest != nil {
+			node = nearest
+		}
+	case *nearestRows:
+		return plantree.FilteredBy(ctx, n, conditions), nil
 	case *loopJoin:
 		passed, conditions = onlyUsing(ctx, plantree.ColumnsGivenBy(n.left), conditions)
 	case *plan.Sort, *plan.Having:

@@ -120,6 +120,9 @@ func (in isolator) withListedKeys(ctx *sql.Context, filter *plan.Filter) *plan.F
 		p, plain := plainSubqueryOf(ctx, condition)
 		if plain {
 			list = in.listedKeys(ctx, filter.Child, p)
+			if hint := in.hintedArea(ctx, filter.Child, p); hint != nil {
+				conditions = append(conditions, hint)
+			}
 		}
 		if list != nil {
 			conditions = append(conditions, list)
@@ -141,39 +144,42 @@ func (in isolator) listedKeys(ctx *sql.Context, outer sql.Node, p plainSubquery)
 	if p.columns.Contains(plantree.ColumnID(sought)) {
 		sought, key = key, sought
 	}
-	source := p.tables[0]
-	for _, table := range p.tables[1:] {
-		source = plan.NewCrossJoin(ctx, source, table)
-	}
+	source := p.source(ctx)
 	narrows := func(e sql.Expression) bool { return beginsIndex(ctx, source, e) }
 	if !beginsIndex(ctx, outer, sought) ||
 		!slices.ContainsFunc(p.local, narrows) && sizeOf(ctx, source, nil).read >= sizeOf(ctx, outer, nil).all {
 		return nil
 	}
-	body, err := in.optimize(
-		ctx,
-		plan.NewProject(ctx, []sql.Expression{key}, plantree.FilteredBy(ctx, source, p.local)),
-	)
-	if err != nil {
-		return nil
-	}
+	values, few := in.valuesOf(ctx, p, key)
 	var list expression.Tuple
-	query, read := plantree.IsolatedQuery{
-		Plan:     body,
-		Frame:    &plantree.ParameterFrame{},
-		Executor: in.analyzer.ExecBuilder,
-	}, 0
-	err = query.Each(ctx, nil, func(row sql.Row) (bool, error) {
-		if read++; row[0] != nil {
-			list = append(list, literalOf(ctx, row[0], key.Type(ctx)))
+	for _, value := range values {
+		if value != nil {
+			list = append(list, literalOf(ctx, value, key.Type(ctx)))
 		}
-		return read <= maxListedValues, nil
-	})
+	}
 	switch {
-	case err != nil || read > maxListedValues || slices.Contains(list, nil):
+	case !few || slices.Contains(list, nil):
 		return nil
 	case len(list) == 0:
 		return expression.NewFalse()
 	}
 	return expression.NewInTuple(sought, list)
+}
+
+// valuesOf evaluates an expression for the rows that meet a subquery's local conditions, if they are few and none fails.
+func (in isolator) valuesOf(ctx *sql.Context, p plainSubquery, e sql.Expression) (values sql.Row, few bool) {
+	rows := plantree.FilteredBy(ctx, p.source(ctx), p.local)
+	body, err := in.optimize(ctx, plan.NewProject(ctx, []sql.Expression{e}, rows))
+	if err != nil {
+		return nil, false
+	}
+	query := plantree.IsolatedQuery{Plan: body, Frame: &plantree.ParameterFrame{}, Executor: in.analyzer.ExecBuilder}
+	err = query.Each(ctx, nil, func(row sql.Row) (bool, error) {
+		values = append(values, row[0])
+		return len(values) <= maxListedValues, nil
+	})
+	if err != nil || len(values) > maxListedValues {
+		return nil, false
+	}
+	return values, true
 }

@@ -37,6 +37,15 @@ type plainSubquery struct {
 	local, ties []sql.Expression
 }
 
+// source joins the tables, without any condition.
+func (p plainSubquery) source(ctx *sql.Context) sql.Node {
+	source := p.tables[0]
+	for _, table := range p.tables[1:] {
+		source = plan.NewCrossJoin(ctx, source, table)
+	}
+	return source
+}
+
 func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquery, ok bool) {
 	query, test := plantree.SubqueryOf(condition)
 	if query == nil || test == nil {

@@ -32,6 +32,9 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 		search, err := searchFor(ctx, table, index, keys)
 		return plantree.FilteredBy(ctx, search, conditions), err
 	}
+	if place := p.latePlaceSearch(ctx, table, conditions); place != nil {
+		return place.rows(ctx, table, conditions)
+	}
 	fixed, others := partition(conditions, func(e sql.Expression) bool { return isOwn(ctx, e, columns) })
 	read := table
 	if len(fixed) > 0 {
@@ -56,9 +59,34 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 	return plantree.FilteredBy(ctx, &keptTable{read, by}, others), err
 }
 
-// readOnce has the engine choose an index, but not one that it would read whole for each of many ranges, as it does
-// where the conditions leave the first column open.
+// readOnce chooses an index for constants. A table prefers a spatial one, which stays unless another finds fewer rows.
 func (p planner) readOnce(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (sql.Node, error) {
+	read, err := p.readAsChosen(ctx, table, conditions)
+	if err != nil || searchUnder(read) == nil || !searchUnder(read).Index().IsSpatial() {
+		return read, err
+	}
+	onValues, others := partition(conditions, func(e sql.Expression) bool { return restrictionsIn(ctx, e) != nil })
+	if onValues == nil {
+		return read, nil
+	}
+	byValues, err := p.readAsChosen(ctx, table, onValues)
+	if err != nil || searchUnder(byValues) == nil {
+		return read, err
+	}
+	rows, known := rowsFoundBy(ctx, searchUnder(byValues))
+	byPlace, few := rowsFoundBy(ctx, searchUnder(read))
+	if !few {
+		byPlace = otherShare * countOf(ctx, table)
+	}
+	if known && rows+searchCost < byPlace {
+		return plantree.FilteredBy(ctx, byValues, others), nil
+	}
+	return read, nil
+}
+
+// readAsChosen has the engine choose an index, but not one that it would read whole for each of many ranges, as it does
+// where the conditions leave the first column open.
+func (p planner) readAsChosen(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (sql.Node, error) {
 	var hidden []string
 	for {
 		read, err := p.indexedRead(ctx, table, conditions)
@@ -101,11 +129,8 @@ const maxWholeReads = 3
 
 // indexReadRepeatedly returns its name, or "".
 func indexReadRepeatedly(ctx *sql.Context, read sql.Node) string {
-	for len(read.Children()) == 1 {
-		read = read.Children()[0]
-	}
-	search, ok := read.(*plan.IndexedTableAccess)
-	if !ok || !search.IsStatic() {
+	search := searchUnder(read)
+	if search == nil || !search.IsStatic() {
 		return ""
 	}
 	lookup, _, _ := search.GetLookup(ctx, nil) // an error comes again when the table is read
@@ -120,6 +145,15 @@ func indexReadRepeatedly(ctx *sql.Context, read sql.Node) string {
 		return ""
 	}
 	return search.Index().ID()
+}
+
+// searchUnder returns nil if the planned rows of a table come from a scan.
+func searchUnder(read sql.Node) *plan.IndexedTableAccess {
+	for len(read.Children()) == 1 {
+		read = read.Children()[0]
+	}
+	search, _ := read.(*plan.IndexedTableAccess)
+	return search
 }
 
 func listsRows(condition sql.Expression) bool {
@@ -252,7 +286,14 @@ func bestIndex(ctx *sql.Context, node sql.Node, equalities []equality) (best sql
 	return best, bestKeys
 }
 
+// searchableIndexes are those that find values.
 func searchableIndexes(ctx *sql.Context, table *plan.ResolvedTable) []sql.Index {
+	return usableIndexes(ctx, table, func(index sql.Index) bool {
+		return !index.IsSpatial() && !index.IsFullText() && !index.IsVector()
+	})
+}
+
+func usableIndexes(ctx *sql.Context, table *plan.ResolvedTable, suits func(sql.Index) bool) []sql.Index {
 	indexed, ok := table.UnderlyingTable().(sql.IndexAddressable)
 	if !ok {
 		return nil
@@ -260,7 +301,7 @@ func searchableIndexes(ctx *sql.Context, table *plan.ResolvedTable) []sql.Index 
 	indexes, _ := indexed.GetIndexes(ctx) // without them, the table is scanned
 	return slices.DeleteFunc(slices.Clone(indexes), func(index sql.Index) bool {
 		ours, ok := index.(interface{ IsSearchable() bool })
-		return ok && !ours.IsSearchable() || index.IsSpatial() || index.IsFullText() || index.IsVector()
+		return ok && !ours.IsSearchable() || !suits(index)
 	})
 }
 

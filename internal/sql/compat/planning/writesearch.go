@@ -69,11 +69,12 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	if !hurried {
 		return nil
 	}
-	var sorts, involved, lists bool
+	var sorts, involved, lists, places bool
 	transform.Inspect(statement, func(node sql.Node) bool {
 		sorts = sorts || takesFirstInOrder(node)
 		involved = involved || slices.ContainsFunc(plantree.ConditionsOf(ctx, node), isInvolved)
 		lists = lists || listsForCompositeIndex(ctx, node)
+		places = places || mentionsShapes(ctx, plantree.ConditionsOf(ctx, node))
 		return true
 	})
 	if !sorts && !involved {
@@ -85,7 +86,7 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 		hook.RuleCalled(a, "simplifyFilters"),
 		hook.RuleCalled(a, "pushNotFilters"),
 	}
-	if sorts || lists {
+	if sorts || lists || places {
 		rules = append(
 			rules,
 			hook.RuleCalled(

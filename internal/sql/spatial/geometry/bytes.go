@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // MaxDepth bounds the nesting of geometry collections.
@@ -35,6 +37,33 @@ func CheckWKB(data []byte) error {
 	r := wkbReader{rest: data}
 	r.shape(0, 0)
 	return r.err
+}
+
+// IsStoredAsSent recognises the common shapes whose stored bytes are also those that a client gets.
+func IsStoredAsSent(stored []byte) bool {
+	const littleEndian, leastInLine, leastInRing = 1, 2, 4
+	r := wkbReader{rest: stored}
+	number := func() uint32 { return binary.LittleEndian.Uint32(r.take(types.CountSize)) }
+	hasPath := func(least uint32) bool {
+		points := number()
+		r.take(int64(points) * types.PointSize)
+		return points >= least
+	}
+	ok := !srs.GlobeOf(number()).IsStoredSwapped() && r.take(types.EndianSize)[0] == littleEndian
+	switch number() {
+	case types.WKBPointID:
+		r.take(types.PointSize)
+	case types.WKBLineID:
+		ok = ok && hasPath(leastInLine)
+	case types.WKBPolyID:
+		rings := number()
+		for ok = ok && rings > 0; ok && rings > 0; rings-- {
+			ok = hasPath(leastInRing)
+		}
+	default:
+		return false
+	}
+	return ok && r.err == nil && len(r.rest) == 0
 }
 
 type wkbReader struct {

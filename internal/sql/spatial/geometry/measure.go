@@ -114,7 +114,7 @@ func Distance(a, b *Shape) (float64, error) {
 		}
 	}
 	best := p.distance(q)
-	leastRadius := a.globe.Radius * (1 - 2.1*a.globe.Flattening - 1e-4) // below that of the curvature everywhere
+	leastRadius := LeastRadius(a.globe)
 	for _, f := range first {
 		for _, s := range second {
 			if f.centre.chord(s.centre)*leastRadius-f.reach-s.reach < best {
@@ -151,8 +151,9 @@ func (p piece) distance(q piece) float64 {
 
 // distanceTo finds the nearest place on the edge by a golden-section search.
 func (p piece) distanceTo(to types.Point) float64 {
-	ends := min(metresBetween(p.globe, p.a, to), metresBetween(p.globe, p.b, to))
-	if p.reach == 0 {
+	fromA, fromB := metresBetween(p.globe, p.a, to), metresBetween(p.globe, p.b, to)
+	ends := min(fromA, fromB)
+	if p.reach == 0 || leadsAway(ends, max(fromA, fromB), p.reach) {
 		return ends
 	}
 	edge := newGeodesic(p.globe, p.a, p.b)
@@ -168,6 +169,13 @@ func (p piece) distanceTo(to types.Point) float64 {
 		}
 	}
 	return min(best, ends)
+}
+
+// leadsAway takes the distances from a place to the ends of an edge. It is true if the triangle is clearly obtuse at
+// the nearer end, and small enough to be nearly flat.
+func leadsAway(near, far, length float64) bool {
+	const nearlyFlat, leastCosine = 200e3, 0.02
+	return far < nearlyFlat && far*far-near*near-length*length > 2*near*length*leastCosine
 }
 
 // Centroid is the centre of mass of the parts with the highest dimension, on a plane.

@@ -5,7 +5,7 @@
 Only a relation with a constant shape used a spatial index. On a million roads, a join with ten districts took 26 s. And a
 plain box, which is what map clients mostly ask, took nine times as long as in PostGIS.
 
-**All figures are rough:** one client, two cores of a busy machine, runs of one to three seconds that differed by up to a
+**All figures are rough, and those of 81774e5b,** the unreleased tree in which this was built: one client, two cores of a busy machine, runs of one to three seconds that differed by up to a
 half. The table has a million generated lines of five vertices, about 300 m long, spread evenly over 10 by 10 degrees in
 SRID 4326. Their keys say nothing of their places, which is our worst case. A box is 0.1 degrees wide and has 104 of them.
 `cache_size` is 1 GiB, which holds the table.
@@ -119,7 +119,7 @@ The roofline is what the answers need: the rows, their test, the barrier and the
 Dolt's cells. Each of their levels is a search of its own, where a tree of boxes has one descent. Only another index would remove that, and a
 second one in memory would have to follow every commit of every branch. It was not built.
 
-A third of a search for the nearest rows is the engine's sort, which computes both distances at each comparison.
+A third of a search for the nearest rows was the engine's sort, which computed both distances at each comparison.
 
 ## Tests
 

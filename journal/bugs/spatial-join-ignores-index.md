@@ -1,6 +1,5 @@
 # A join on a spatial relation ignores the index
 
-- **Root:** 6
 - **Grade:** 3
 - **State:** fixed
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// hold keeps all rows until the last has come, so that the statement can still be declined. Then it drops duplicates,
-// sorts, and shows those that the LIMIT asks for.
-type hold struct {
+// rowBuffer keeps all rows until the last has come, so that the statement can still be declined. Then it drops
+// duplicates, sorts, and shows those that the LIMIT asks for.
+type rowBuffer struct {
 	// width is how many registers are kept of each row.
 	width int
 	// distinct has the keys of all outputs, those of the ORDER BY first. It is empty without DISTINCT.
@@ -18,9 +18,9 @@ type hold struct {
 	keepsTies bool
 }
 
-// newHold returns nil if a column must be compared whose fields cannot be.
-func (p *planner) newHold(width int, inOrder, sameOrder bool) operator {
-	h, sortable := &hold{width: width}, true
+// newRowBuffer returns nil if a column must be compared whose fields cannot be.
+func (p *planner) newRowBuffer(width int, inOrder, sameOrder bool) operator {
+	b, sortable := &rowBuffer{width: width}, true
 	add := func(keys []sortKey, by sortColumn) []sortKey {
 		key := sortKey{p.load(by.column), p.describe(by.column).Order, 1}
 		if by.descending {
@@ -34,20 +34,20 @@ func (p *planner) newHold(width int, inOrder, sameOrder bool) operator {
 	}
 	if !inOrder {
 		for _, by := range p.sortBy {
-			h.order = add(h.order, by)
+			b.order = add(b.order, by)
 		}
-		h.keepsTies = sameOrder && p.limit == noSlot && !slices.ContainsFunc(p.sortBy, p.isIndexed)
+		b.keepsTies = sameOrder && p.limit == noSlot && !slices.ContainsFunc(p.sortBy, p.isIndexed)
 	}
 	if p.distinct {
-		h.distinct = slices.Clone(h.order)
+		b.distinct = slices.Clone(b.order)
 		for _, o := range p.plan.outputs {
-			h.distinct = add(h.distinct, sortColumn{column: o.from})
+			b.distinct = add(b.distinct, sortColumn{column: o.from})
 		}
 	}
 	if !sortable {
 		return nil
 	}
-	return h
+	return b
 }
 
 // isIndexed reports whether the engine might read an index in place of sorting by a column.
@@ -61,29 +61,29 @@ func (p *planner) isIndexed(by sortColumn) bool {
 	return false
 }
 
-func (h *hold) take(r *run) error {
-	r.held, r.places = append(r.held, r.row[:h.width]...), append(r.places, len(r.held))
-	if len(h.distinct) == 0 && len(h.order) == 0 && int64(len(r.places)) == r.offset+r.limit {
+func (b *rowBuffer) take(r *run) error {
+	r.held, r.places = append(r.held, r.row[:b.width]...), append(r.places, len(r.held))
+	if len(b.distinct) == 0 && len(b.order) == 0 && int64(len(r.places)) == r.offset+r.limit {
 		return errEnough
 	}
 	return nil
 }
 
-func (h *hold) finish(r *run) (err error) {
+func (b *rowBuffer) finish(r *run) (err error) {
 	places := r.places
-	if len(h.distinct) > 0 {
-		if places, err = h.dropDuplicates(r, places); err != nil {
+	if len(b.distinct) > 0 {
+		if places, err = b.dropDuplicates(r, places); err != nil {
 			return err
 		}
 	}
-	if len(h.order) == 0 {
+	if len(b.order) == 0 {
 		slices.Sort(places)
-	} else if len(h.order) != len(h.distinct) {
-		r.sortHeld(places, h.order)
+	} else if len(b.order) != len(b.distinct) {
+		r.sortHeld(places, b.order)
 	}
 	first := int(min(r.offset, int64(len(places))))
 	end := first + int(min(r.limit, int64(len(places)-first)))
-	if len(h.order) > 0 && !h.keepsTies && h.hasTies(r, places, end) {
+	if len(b.order) > 0 && !b.keepsTies && b.hasTies(r, places, end) {
 		return errGaveUp
 	}
 	for _, place := range places[first:end] {
@@ -95,12 +95,12 @@ func (h *hold) finish(r *run) (err error) {
 }
 
 // dropDuplicates gives up at rows that are equal but look different, since the engine might show either.
-func (h *hold) dropDuplicates(r *run, places []int) ([]int, error) {
-	r.sortHeld(places, h.distinct)
+func (b *rowBuffer) dropDuplicates(r *run, places []int) ([]int, error) {
+	r.sortHeld(places, b.distinct)
 	kept := places[:min(1, len(places))]
 	for _, place := range places[len(kept):] {
 		previous, row := r.held[kept[len(kept)-1]:], r.held[place:]
-		if compareRows(previous, row, h.distinct) != 0 {
+		if compareRows(previous, row, b.distinct) != 0 {
 			kept = append(kept, place)
 		} else if !r.plan.lookAlike(previous, row) {
 			return nil, errGaveUp
@@ -110,10 +110,10 @@ func (h *hold) dropDuplicates(r *run, places []int) ([]int, error) {
 }
 
 // hasTies reports whether the rows before end would look different if those that sort alike changed places.
-func (h *hold) hasTies(r *run, places []int, end int) bool {
+func (b *rowBuffer) hasTies(r *run, places []int, end int) bool {
 	for i := 1; i < len(places); i++ {
 		previous, row := r.held[places[i-1]:], r.held[places[i]:]
-		tied := compareRows(previous, row, h.order) == 0
+		tied := compareRows(previous, row, b.order) == 0
 		if tied && !r.plan.lookAlike(previous, row) {
 			return true
 		}

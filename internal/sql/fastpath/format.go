@@ -1,0 +1,65 @@
+package fastpath
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+)
+
+// formats are the functions that may write out a shape of the result, with the kind of their optional argument.
+var formats = map[string]argumentKind{
+	"st_asbinary": textArgument, "st_aswkb": textArgument, "st_astext": textArgument, "st_aswkt": textArgument,
+	"st_asgeojson": integerArgument,
+}
+
+func (it *item) readFormat(call *sqlparser.FuncExpr) (ok bool) {
+	args := argumentsOf(call)
+	if len(args) == 0 || len(args) > 2 {
+		return false
+	}
+	it.format, it.arg = call.Name.Lowered(), slotOf(args[len(args)-1])
+	it.column, ok = columnOf(args[0])
+	return ok && (len(args) == 1 || it.arg != noSlot)
+}
+
+// loadFormats reports false for an argument that would have to be converted.
+func (r *run) loadFormats() bool {
+	r.formats = append(r.formats[:0], make([]sql.Expression, len(r.plan.outputs))...)
+	for i := range r.plan.outputs {
+		o := &r.plan.outputs[i]
+		if o.format == "" {
+			continue
+		}
+		args := []sql.Expression{expression.NewGetField(0, types.GeometryType{}, "", true)}
+		if o.arg != noSlot {
+			args = append(args, formats[o.format].take(&r.literals[o.arg]))
+		}
+		call, err := spatialFunctions()[o.format].NewInstance(r.ctx, args)
+		if err != nil || args[len(args)-1] == nil {
+			return false
+		}
+		r.formats[i] = call
+	}
+	return true
+}
+
+// appendOutput appends a field as the i-th output shows it.
+func (r *run) appendOutput(dst []byte, i int, field []byte) ([]byte, error) {
+	from, call := r.plan.outputs[i].from, r.formats[i]
+	reader := &r.inputs[from.source].reader
+	if call == nil {
+		return reader.AppendText(r.ctx, dst, from.position, field)
+	}
+	value, err := reader.Decode(r.ctx, from.position, field)
+	if err == nil {
+		value, err = call.Eval(r.ctx, sql.Row{value})
+	}
+	if err != nil {
+		return nil, r.failure(err)
+	}
+	text, err := scalar.WireValue(r.ctx, call.Type(r.ctx), dst[len(dst):], value)
+	return append(dst, text.Raw()...), err
+}
