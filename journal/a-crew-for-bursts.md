@@ -39,3 +39,28 @@ Three voters, a relay and a replica were on that machine. These are medians of o
 | The commit of a real edit that makes over 400 chunks | 14.2 | 13.5 | 14.3 | 11.8 |
 | A merge that makes over 300 | 25.2 | 18.7 | 18.3 | 17.6 |
 | CPU of the whole run, s | 150 | 136 | 135 | |
+
+## Under load the first crew cost a quarter of the rate
+
+A study of the rate found that a busy origin did far more with plain goroutines. The runtime's source shows three reasons. Its threads never spun.
+
+1. After each job a thread moved back to its core by a raw system call, *while it held one of the runtime's processors*. On a busy core the move waits for a turn, and the processor stands still meanwhile.
+2. Each goroutine was locked to its thread. One that wakes with no processor free is queued, and whoever finds it there must wake that thread and put its own to sleep. So must anyone who ends its wait for a lock.
+3. Even without those, a call costs a wake, a move and a hand-over, where a busy runtime starts a goroutine with no system call.
+
+The first two go together: a goroutine keeps its thread during a system call anyway, so the thread can move, sleep and be freed again *inside* one. For the third, a hand that begins over 0.3 ms after its call rests
+for 0.1 s, and plain goroutines take its work. Lateness tells of a busy process and of a busy machine alike, and costs no question to the scheduler, which takes its lock.
+
+The commit "Compare four ways to start helpers" has all four and the script. The three loads ran side by side on a machine with 32 cores, with the designs in random order. Cells list three runs of 3 to 5 s.
+
+| | Idle, 16 cores: ms to confirm 1,000 scattered rows | One voter, 8 cores, offered 1,000 changesets a second without merges: done | Six nodes on 8 cores, 80 a second: p99, ms |
+|---|---|---|---|
+| The first crew | 10.2, 11.3, 10.8 | 615, 499, 467 | 62, 95, 112 |
+| Plain goroutines | 18.5, 18.6, 17.6 | 775, 625, 661 | 86, 97, 100 |
+| Not locked, and moving without a processor | 9.2, 10.7, 11.8 | 665, 647, 555 | 50, 49, 82 |
+| **The same, resting when late** | 9.3, 11.0, 10.1 | 644, 633, 663 | 65, 85, 91 |
+
+So plain goroutines make a big commit on a quiet node take 70% longer, and the crew stays. Resting is within the noise of plain goroutines in two runs of three, and its own gain is not proved by so few. The last column decides nothing.
+
+In two more runs the host took 77 and 260 core-seconds from the machine. The middle column was then 466 and 242; 764 and 750; 678 and 311; 419 and 535. The theft came and went within a run, so the cells cannot be
+compared closely, but plain goroutines did best in both. A sixth such run timed out.

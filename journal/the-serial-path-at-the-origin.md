@@ -17,7 +17,7 @@ They were measured in two batches, so a gain is that of the stage at which the c
 | A merge joins its tables side by side (734d377d) | none that shows: its tables took 9.0, and then 9.1 and 7.7 |
 | An opening finds its chunks without a lock, and has twelve cores | reading 1,000 rows back, from 27 to 18 † |
 
-With the lock, 16 cores made that read slower, at 38: they spent 460 ms on about 70 of work. A thread of the crew is locked to its goroutine, so each wait for a lock costs it two wakes.
+With the lock, 16 cores made that read slower, at 38: they spent 460 ms on about 70 of work. A thread of the crew was then locked to its goroutine, so each wait for a lock cost it two wakes.
 **Work that the crew runs should share no lock.** Asking the runtime for idle processors was another: five helpers queued for 0.6 ms each.
 
 My own fault was in recruiting. It stopped when the helpers were as many as the calls that were left, and counted those too that had taken one. That held while helpers began late. Once they
