@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -174,6 +175,7 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"--replicas=-1":                     "--replicas must be from 0",
 		"--replicas 0":                      "need --scenario changesets",
 		"--no-merges":                       "need --scenario changesets",
+		"--trace file":                      "need --scenario changesets",
 		"--one-branch":                      "need --scenario changesets",
 		"--link-rate 100MB":                 "is not a link's rate",
 		"--system mariadb":                  "has only the scenarios",
@@ -204,7 +206,14 @@ func TestVariantsOfTheChangesets(t *testing.T) {
 	const changesets = 45
 	common := "--dir " + t.TempDir() + " --scenario changesets --primaries 3 --features 20000 --commits 30/s "
 	for _, flags := range []string{"--no-merges", "--one-branch"} {
-		result := clean(t, common+flags)
+		trace := filepath.Join(t.TempDir(), "trace")
+		result := clean(t, common+flags+" --trace "+trace)
+		lines, err := os.ReadFile(trace)
+		require.NoError(t, err)
+		require.Equal(t, changesets, strings.Count(string(lines), `"read_at":{"replica-`))
+		slowest := result.Stages[1]
+		require.InEpsilon(t, result.Lag.Max,
+			slowest.Late+slowest.Statements+slowest.Commit+slowest.Half+slowest.NineTenths+slowest.Last, 0.01)
 		require.EqualValues(t, changesets, result.Lag.Samples, flags)
 		require.InEpsilon(t, changesets/result.Seconds, result.Figures["changesets_per_second"], 1e-6)
 		cost := func(kind string) float64 { return result.Figures[kind+"_cpu_ms_per_changeset"] }

@@ -70,7 +70,7 @@ func (t *trial) changesets(ctx context.Context) error {
 		err = cmp.Or(t.target.CatchUp(ctx), t.noteTraffic(ctx, before), t.reviewWithoutReplicas(ctx, plan))
 		t.noteChangesets(passages)
 		t.noteCosts(plan.Changesets)
-		return err
+		return cmp.Or(err, t.writeTrace(passages))
 	})
 	return group.Wait()
 }
@@ -89,13 +89,12 @@ func (t *trial) noteChangesets(passages []*drive.Passage) {
 	var lags, fromCommit, readBack []time.Duration
 	var content int64
 	for _, p := range passages {
-		done := cmp.Or(p.Readable, p.Confirmed) // without a replica, nothing is read
-		lags, fromCommit = append(lags, p.Writing+done), append(fromCommit, done)
-		readBack = append(readBack, p.Writing+max(done, p.AllRead))
+		lags, fromCommit = append(lags, p.Lag()), append(fromCommit, p.Lag()-p.Writing)
+		readBack = append(readBack, max(p.Lag(), p.Writing+p.AllRead))
 		content += p.News
 	}
 	figures, count := t.result.Figures, float64(max(1, len(passages)))
-	t.result.Lag, t.result.Commits = drive.Summarize(lags), t.classify(passages)
+	t.result.Lag, t.result.Commits, t.result.Stages = drive.Summarize(lags), t.classify(passages), stagesOf(passages)
 	figures["from_commit_p99_ms"] = drive.Summarize(fromCommit).P99
 	figures["content_kb_per_commit"] = float64(content) / 1000 / count
 	if len(t.target.Replicas) > 0 {

@@ -24,6 +24,7 @@ type Options struct {
 	Warmup   time.Duration `default:"10s" help:"How long queries run before that."`
 	Seed     uint64        `default:"1" help:"Decides the data, the changes and the queries."`
 	Dir      string        `type:"path" help:"Keep the prepared data here, for later runs with the same seed, data, history, branches and primaries. The default is a temporary directory."`
+	Trace    string        `type:"path" placeholder:"FILE" help:"Write a line of JSON for each changeset, with its stages and when each replica gave its rows."`
 	Audit    bool          `help:"Read each change's own row on every replica, however far behind, and at the end compare every replica's whole log and list of branches with the primary's."`
 
 	Cluster      string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Drive the running cluster in this cluster.json, in a new database called atlas, instead of starting one."`
@@ -134,8 +135,8 @@ func (o Options) check() error {
 		return errors.New("--burst needs --loss")
 	case o.Cluster != "" && (o.Loss > 0 || o.Jitter > 0 || o.Rival || o.PlainTCP):
 		return errors.New("--loss, --jitter, --rival and --plain-tcp do not work with --cluster")
-	case (o.NoMerges || o.OneBranch || o.Replicas == 0) && !strings.EqualFold(o.Scenario, changesetsScenario):
-		return errors.New("--no-merges, --one-branch and --replicas 0 need --scenario changesets")
+	case (o.NoMerges || o.OneBranch || o.Trace != "" || o.Replicas == 0) && !strings.EqualFold(o.Scenario, changesetsScenario):
+		return errors.New("--no-merges, --one-branch, --trace and --replicas 0 need --scenario changesets")
 	case o.Replicas == 0 && (o.Relays > 0 || o.Queries > 0):
 		return errors.New("--replicas 0 needs --relays 0 and --queries 0")
 	case o.Replicas == 0 && (o.Cluster != "" || o.Hops > 0 || o.links().Exist()):

@@ -39,6 +39,8 @@ type Result struct {
 	Figures map[string]float64 `json:"figures,omitempty"`
 	// Commits are the transactions of the scenario, by size.
 	Commits []Commits `json:"commits,omitempty"`
+	// Stages are those of the changesets.
+	Stages []Stages `json:"stages,omitempty"`
 	// Links has the busiest first.
 	Links []LinkBytes `json:"links,omitempty"`
 	// Dolt is the same scenario on Dolt.
@@ -73,6 +75,7 @@ func (r *Result) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	r.printTimes(table)
 	r.printCommits(table)
+	r.printStages(table)
 	r.printFigures(table)
 	r.printLinks(table)
 	fmt.Fprintln(table, "\nrole\tprocesses\tcores\tprivate MB, mean\tmost")

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -15,6 +16,10 @@ import (
 // Passage is how one transaction reached the replicas.
 type Passage struct {
 	*workload.Transaction
+	// Position is where the log has it, if there are replicas to wait for that.
+	Position uint64
+	// Late is how long after it was due it began. The times that count from Committed include that.
+	Late time.Duration
 	// Writing is how long its statements took, before COMMIT.
 	Writing time.Duration
 	// Committed is when COMMIT was sent, less any time by which the transaction started late.
@@ -24,12 +29,17 @@ type Passage struct {
 	Confirmed, Shown, Readable, Whole time.Duration
 	// AllRead takes the place of Shown and Whole if there is a ReadBack. One replica gives that, each in turn.
 	AllRead time.Duration
+	// ReadAt is when each of the target's replicas gave the right rows. The latest is Readable.
+	ReadAt []time.Duration
 
 	number      int
 	mu          sync.Mutex
 	done        chan struct{}
 	confirmedAt time.Time
 }
+
+// Lag runs from when the transaction was due until the last replica gave its rows, or without one until it was confirmed.
+func (p *Passage) Lag() time.Duration { return p.Writing + cmp.Or(p.Readable, p.Confirmed) }
 
 // Transactor runs transactions, and follows each to every replica.
 type Transactor struct {
@@ -84,7 +94,7 @@ func (x *Transactor) Play(ctx context.Context, transactions []*workload.Transact
 	start, passages := time.Now(), make([]*Passage, len(transactions))
 	byPlan := map[*workload.Transaction]*Passage{}
 	for i, t := range transactions {
-		passages[i] = &Passage{Transaction: t, number: i, done: make(chan struct{})}
+		passages[i] = &Passage{Transaction: t, ReadAt: make([]time.Duration, len(x.probers)), number: i, done: make(chan struct{})}
 		byPlan[t] = passages[i]
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -109,10 +119,9 @@ func (x *Transactor) Play(ctx context.Context, transactions []*workload.Transact
 }
 
 func (x *Transactor) carry(ctx context.Context, p *Passage, due time.Time) error {
-	var position uint64
 	p.Sent.Store(true)
 	err := x.writers.with(func(c *conn) (err error) {
-		position, err = x.commit(ctx, c, p, due)
+		p.Position, err = x.commit(ctx, c, p, due)
 		return err
 	})
 	if err != nil {
@@ -121,7 +130,7 @@ func (x *Transactor) carry(ctx context.Context, p *Passage, due time.Time) error
 	close(p.done)
 	group, ctx := errgroup.WithContext(ctx)
 	for replica := range x.probers {
-		group.Go(func() error { return x.follow(ctx, replica, p, position) })
+		group.Go(func() error { return x.follow(ctx, replica, p) })
 	}
 	err = group.Wait()
 	p.Everywhere.Store(err == nil)
@@ -157,6 +166,7 @@ func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.
 	}
 	// One statement for one row, or a merge, commits by itself.
 	finish := write
+	p.Late = time.Since(due)
 	if p.Rows > 1 || len(p.Statements) > 1 {
 		began := time.Now()
 		if err := c.exec(ctx, "BEGIN"); err != nil {
@@ -190,14 +200,14 @@ func (c *conn) use(ctx context.Context, branch string) error {
 	return c.exec(ctx, "USE `"+database+"`")
 }
 
-func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, position uint64) error {
+func (x *Transactor) follow(ctx context.Context, replica int, p *Passage) error {
 	ordinary, qualifier := x.target.Ordinary, x.target.qualifier(p.Branch)
 	read := func(c *conn, statement string) (answer []byte, err error) {
 		if ordinary == PostgreSQL {
 			return c.poll(ctx, statement, func(answer []byte) bool { return p.Proof.Check(answer) == nil })
 		}
 		err = persist(ctx, func() (err error) {
-			answer, err = c.query(ctx, ordinary.waitFor(position)+statement)
+			answer, err = c.query(ctx, ordinary.waitFor(p.Position)+statement)
 			return err
 		})
 		return answer, err
@@ -214,7 +224,7 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		if err != nil {
 			return err
 		}
-		p.mark(&p.Readable)
+		p.ReadAt[replica] = p.mark(&p.Readable)
 		c.note(p.Proof.Check(answer))
 		if p.number%len(x.probers) != replica {
 			return nil
@@ -232,7 +242,7 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		return err
 	}
 	defer p.mark(&p.Whole)
-	return x.target.AwaitWhole(ctx, x.target.Replicas[replica], position)
+	return x.target.AwaitWhole(ctx, x.target.Replicas[replica], p.Position)
 }
 
 // qualifier names a branch before a table, if the database has branches.
@@ -258,10 +268,11 @@ func (t Target) Review(ctx context.Context, transactions []*workload.Transaction
 }
 
 // mark notes that one more replica has reached a stage just now.
-func (p *Passage) mark(stage *time.Duration) {
+func (p *Passage) mark(stage *time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	*stage = time.Since(p.Committed)
+	return *stage
 }
 
 // pool holds the sessions that are free.
