@@ -2,3 +2,75 @@
 
 **The question.** On one machine the main benchmark has 12 replicas, since 240 would only measure the wait for its cores. With 240 replicas that have cores of their own, what
 takes the time of a real edit: the origin, the link, the spread inside a region, or a few slow machines? And what gives out first as the rate rises? That decides what to speed up.
+
+## The table, at `e9cc2ec0`
+
+Three voters, six relays and 240 replicas are in seven regions, 80 ms apart, with 100 Mbit/s and 1% loss. The map has 3 million points, 740 MB on each replica, beside 40,000 branches.
+The brief's 2 TB were not run. Each column is one run, in ms from when a changeset was due. *Typical* is the mean of the tenth around the median, by the time of the last replica.
+
+| | 15 a second: typical | The slowest 1% | 100 a second: typical | 200 a second: typical |
+|---|--:|--:|--:|--:|
+| Rows | 37 | 2,579 | 100 | 82 |
+| **The limit** | 42 | 47 | 42 | 42 |
+| It has a connection, and is on its branch | 4 | 6 | 7 | 1,211 |
+| The statements have run | 11 | 34 | 20 | 1,241 |
+| It is confirmed | 19 | 58 | 36 | 1,642 |
+| Half of the relays show it; the last | 61; 62 | 109; 113 | 80; 83 | 1,688; 1,702 |
+| Half of the replicas show it | 64 | 134 | 85 | 1,753 |
+| 90% do | 66 | 148 | 97 | 2,552 |
+| **The last does** | **74** | **254** | **1,235** | **3,746** |
+| The long tail, from 90% to the last | 8 | 106 | 1,138 | 1,194 |
+| Over the limit | 1.8 | 5.4 | 29 | 89 |
+| p99 to the last | | 220 | 2,248 | 8,136 |
+
+The limit is the shortest path's 40 ms, one link's time for the changeset's bytes, and 2 ms. These machines add about 3 ms that it does not count: a round trip between voters, and a hop inside the region.
+
+What the machines did meanwhile, in percent of their cores. Each cell is the median machine of its role, at 15, 100 and 200 a second.
+
+| | Computing | In the kernel, mostly sending | Waiting for the disk | Kept waiting by its host | Idle | Sent, Mbit/s |
+|---|---|---|---|---|---|---|
+| The leader, with the generator (8 cores) | 5, 27, 41 | 6, 17, 22 | 1, 2, 2 | 2, 12, 13 | 86, 43, 23 | 7, 36, 42 |
+| Another voter (8) | 2, 7, 10 | 3, 7, 8 | 0, 1, 2 | 1, 1, 1 | 94, 84, 80 | 6, 28, 34 |
+| A relay (4) | 4, 21, 26 | 7, 23, 26 | 0, 1, 1 | 2, 5, 7 | 87, 49, 40 | 20, 208, 311 |
+| Four replicas (4) | 9, 49, 64 | 6, 19, 20 | 1, 2, 1 | 0, 1, 2 | 84, 28, 14 | 2, 3, 1 |
+
+**Up to the 90%.**
+
+- A typical change mostly waits: 40 of its 66 ms are the link's delay. Of the 19 ms until it is confirmed, the generator's `USE` and the commit each wait for a round trip between voters.
+- A big one is computed, in stages that do not overlap. Of 148 ms, 52 are statements and the commit, 40 the link's delay, 11 its bytes and the relay, and 39 the spread in the region and the replicas' work.
+- From 100 a second the machines are busy. A replica's share of its machine is then about 7 ms for a changeset. In a profile of one, 63% went to making the patch's chunks, of which 27 points were reading their bases, and 16% to the flush. Disks and links had room.
+- At 200 a second the writers queue at the leader, behind [merges](one-merge-at-a-time.md), while a quarter of its cores idle.
+
+**Why the last were last: slower machines.** At 15 a second two machines of 60 were last for 62% of the changes, and at 100 for 99%. Their hosts kept them waiting for 21 to 23% of the time, where the median
+machine waited for under 1%. Over the 52 machines that waited for under 2%, the last had a median of 68 ms and a p99 of 182. At 100 a second those two fell a second behind for good, since a replica had no
+core to spare. They held back nobody else: over the 40 calm machines the median was 130 ms. Each replica must apply every change itself, so that work cannot be spread or moved. It can only be made less.
+
+**With the readers, and rows read back.** In three more runs the generator had a machine of its own, and read five rows of each changeset on all 240 replicas. Two had 50,000 queries a second.
+
+| Typical; the slowest 1% | Confirmed | Half have given the rows | 90% | The last | p99 |
+|---|---|---|---|---|--:|
+| 50,000 queries a second | 64; 198 | 119; 315 | 126; 355 | 198; 881 | 751 |
+| The same again | 83; 372 | 141; 461 | 153; 506 | 226; 984 | 857 |
+| 2,000 | 57; 261 | 114; 350 | 124; 386 | 155; 530 | 446 |
+
+These say more of the machines than of the program. The generator's tunnel carried 5,600 queries a second, and its host kept it waiting for a fifth of the time, so each statement's round trip took about 8 ms.
+The last replicas' hosts kept them waiting for half of the time. Reading the rows came 11 to 16 ms after showing the change, with that round trip. No answer was wrong.
+
+**What it decides.** First the origin, which is the largest part of a big edit and all of the cliff. Then less work for each follower, which is what lets a slow machine keep up.
+
+## Method
+
+The machines are virtual (AMD EPYC, some without AVX-512). Their packets of 1,500 bytes cross tunnels that use their own cores, and their speeds differ by up to two times. Three relays list the voters, and three
+list two of those. A replica lists its own relay and the next. Settings are the defaults, with TLS.
+
+For the first table the generator ran on the leader's machine, and checked the rows on one replica of each region. A small program beside each follower noted when a read that waited for the next position returned,
+and read `/proc` once a second. It kept the generator's time by the quickest of a hundred echoes. The runs lasted 60, 12 and 10 s, with 60 queries a second in the first and none in the others.
+Where there were 50,000, a machine in each region sent 8,000 by key and range, and the generator 2,000 for points and boxes. All were checked.
+
+```sh
+relaychain-check bench --cluster cluster.json --ca ca.pem --system relaychain --scenario changesets --features 3000000 --data 1MB --branches 40000 \
+  --changes 0/s --commits 15/s --duration 60s --queries 2000 --readers 1 --trace trace.jsonl
+```
+
+**Wrong guesses.** I expected one generator to do for all 240 replicas. At 100 changesets a second it saturated its own tunnel, and measured 11 s. Moved to the leader's machine, it failed three times, because it
+gives up on a connection that is silent for 2 s, which a lossy link soon causes. The runs of the first table used a build that waits for 30 s.
