@@ -14,7 +14,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - lossless-retyping-refuses-edits: `--column` does not resolve it, and no other fix was tried.
 - voter-lags-in-storm-at-size: two partial fixes. A voter drops the entries that come while one write takes over 2 s. Keeping them, or applying committed entries before they are on its own disk, is untried.
 - mysqldump-refuses-all-databases: no fix was tried.
-- pause-outlasts-its-trouble, many-given-up-values-clash: no fix was tried, and neither has an expected failure.
+- many-given-up-values-clash: no fix was tried.
 
 ## The argument holds
 

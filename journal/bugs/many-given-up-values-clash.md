@@ -13,4 +13,4 @@ so the joined ranges cover values that have nothing to do with them.
 
 **Fix.** None was built. A set of digests beside the ranges would end it.
 
-**Test.** It has no expected failure yet. The statements above show it every time.
+**Test.** The expected failure `TestManyValuesThatWereGivenUpClashWithNoOthers`.

@@ -196,6 +196,16 @@ func TestAPrefixThatIsCutElsewhereIsHeldOnce(t *testing.T) {
 	knownbug.Open(t, "unique-prefix-held-twice", "1213", func(t require.TestingT) { assert.Contains(t, answer, "error 1213") })
 }
 
+func TestManyValuesThatWereGivenUpClashWithNoOthers(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	a, b := server.withTable(), server.connect("db")
+	a.must("CREATE TABLE u (id INT PRIMARY KEY, n TEXT, UNIQUE (n))", "BEGIN",
+		"INSERT INTO u VALUES "+manyRows(1, 20000, "(%d, 'first %[1]d')"), "UPDATE u SET n = CONCAT('second ', id)")
+	b.must("INSERT INTO u VALUES " + manyRows(30001, 200, "(%d, 'other %[1]d')"))
+	answer := a.ask("COMMIT")
+	knownbug.Open(t, "many-given-up-values-clash", "1213", func(t require.TestingT) { assert.NotContains(t, answer, "error") })
+}
+
 // The transaction counts as the later of the two, and its rows are checked against the keys that there are then.
 func TestAForeignKeyThatIsAsItWasDoesNotClash(t *testing.T) {
 	const link, unlink = "ALTER TABLE c ADD CONSTRAINT f FOREIGN KEY (p) REFERENCES t (id)", "ALTER TABLE c DROP FOREIGN KEY f"
