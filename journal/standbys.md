@@ -31,6 +31,8 @@ The dials to relays are second looks, which come after 1, 2, 4, 8 and 16 minutes
 
 ## Each remembered measurement
 
+The pauses have [changed since](a-short-cut-in-doubt.md), which also mends the first and third points that are left below.
+
 | What | Now |
 |---|---|
 | The trial of a voter | Never ends, on a relay. An unused standby gets only heartbeats, and no news of single entries. One that is down is dialled every 1 to 2 s |

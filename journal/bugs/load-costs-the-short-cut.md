@@ -13,7 +13,7 @@ are 40, and that verdict stood for 20 minutes. After an unsound trial, and after
 as the trouble lasted, and outlasted it.
 
 **Fix.** A relay keeps idle links to the voters, and to two relays that were once quicker, and measures them each second (`protocol/standby.go`).
-Any other trial is repeated when the parent's delay has clearly fallen. A pause ends with a trouble that had another cause (`protocol/abstention.go`).
+Any other trial is repeated when the parent's delay has clearly fallen. A pause ended with a trouble that had another cause, which [was not enough](pause-outlasts-its-trouble.md).
 [The design](../standbys.md) has the other options, and what is left.
 
 **Test.** `recovery_test.go` in `internal/verify/sim`. These were seen to fail without the fix: 10 of the 22 cases of `TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble`,

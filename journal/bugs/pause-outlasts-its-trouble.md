@@ -1,7 +1,7 @@
 # A node's pause from a path can outlast the trouble by a minute
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** the simulated tests of [standbys](../standbys.md), in other orders, and traced by an independent, model-run test.
 
@@ -12,11 +12,10 @@
 
 Changes then take one link more. Nothing is lost.
 
-**Cause.** A pause grows with each failure, up to a minute. `abstention.watch` ends that of a short cut early only if it has seen the harm go on without the short cut.
-If the load ends in the two seconds in which the short cut's own queue is still excused, it sees none. The pause from a parent has no early end.
+**Cause.** A pause grew with each failure, up to a minute. That of a short cut ended early only if the relay had seen the harm go on without the short cut.
+If the load ended in the two seconds in which the short cut's own queue was still excused, it saw none. The pause from a parent had no early end.
 
-**Fix.** None was tried.
+**Fix.** [A short cut in doubt](../a-short-cut-in-doubt.md) races the parent, and is not shunned. The pause from a parent that was idle no longer grows.
 
-**Test.** Neither has an expected failure yet. The first makes `TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble/commits_outrun_the_links,_later` fail in some
-orders: in 1 of 20 runs of the test, and 1 of about 43 of that case alone. That failure is this bug, and the test is right. For the second, put a replica below the
-last relay of its case "loss".
+**Test.** In `internal/verify/sim`: the cases "commits outrun the short cut" of `TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble`, and `TestTheMishapsOfAParentDoNotAddUp`,
+which were both seen to fail without the fix. `TestAReplicaIsBackAtItsRelaySoonAfterLossOrOverload` has the replica under loss.

@@ -15,5 +15,5 @@ A first try put the check into `measureIfLate`, which a failed request calls und
 
 **Test.** `TestARelayThatIsWalledOffFromTheVotersHasOneDialOpenToEach` in `internal/verify/sim`, which was seen to fail without the fix.
 
-**Cost.** Such a relay still dials each voter for good, with up to 30 sockets and 14 packets a second for three. Before standbys it fell nearly silent within a minute,
+**Cost.** Such a relay still dialled each voter for good, with up to 30 sockets and 14 packets a second for three, until standbys [only knocked](../a-short-cut-in-doubt.md#knocking). Before standbys it fell nearly silent within a minute,
 but took 19 s to use a voter once the firewall was gone, against 0.4 s now. These are single runs. `discover = false` or `feeds = 1` ends the dials.

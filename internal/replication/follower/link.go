@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,9 @@ const (
 	// redialAfter is the silence after which a link is dialled afresh. The core stops relying on it much sooner. The
 	// old connection may only be late, so it stays open until a new one is up, or for followerPatience.
 	redialAfter = 10 * time.Second
+	// knockPause is the longest between two knocks. With the time that a new link must be sound, a relay is on its short cut
+	// within 5 s of the first packet that could pass.
+	knockPause = time.Second
 	// outboxSize bounds the messages that wait for a link. Further ones are dropped, and the protocol repeats them.
 	outboxSize = 256
 )
@@ -111,14 +115,33 @@ func (l *link) redialPauses() backoff.Range {
 	return pauses
 }
 
+// mayOnlyKnock reports whether one packet is enough for the dial that follows a failure. A firewall may drop those of a
+// standby for good, and a machine that answers later than a knock lasts is of use only to a node that has no other.
+func (l *link) mayOnlyKnock(failure error) bool {
+	if !isUnanswered(failure) || l.isListed() {
+		return false
+	}
+	l.f.mu.Lock()
+	defer l.f.mu.Unlock()
+	_, hasWayUp := l.f.core.WayUp()
+	return hasWayUp
+}
+
+// isUnanswered leaves out the timeouts of a name server, which say nothing of the link.
+func isUnanswered(failure error) bool {
+	_, inLookup := errors.AsType[*net.DNSError](failure)
+	return errors.Is(failure, context.DeadlineExceeded) && !inLookup
+}
+
 func (l *link) run(ctx context.Context) {
 	var conn *peer.Conn
+	var err error
 	for wait := l.redialPauses().Shortest; ; wait = l.redialPauses().After(wait) {
-		began := time.Now()
-		var err error
-		if conn == nil {
+		began, service := time.Now(), followService
+		service.Knocks = l.mayOnlyKnock(err)
+		if err = nil; conn == nil {
 			// So late a link is no short cut, and a firewall may drop a standby's dials for good.
-			if conn, err = l.dial(ctx); l.isListed() {
+			if conn, err = l.dial(ctx, service); l.isListed() {
 				l.measureIfLate(ctx, err)
 			}
 		}
@@ -129,7 +152,9 @@ func (l *link) run(ctx context.Context) {
 			return
 		}
 		l.f.tell(func(now time.Duration) { l.f.core.Disconnected(now, l.address, l.problem(err)) })
-		if time.Since(began) > time.Second {
+		if service.Knocks && isUnanswered(err) {
+			wait = knockPause
+		} else if time.Since(began) > time.Second {
 			wait = l.redialPauses().Shortest
 		}
 		if !parallel.Sleep(ctx, wait/2+rand.N(wait/2)) {
@@ -167,8 +192,8 @@ func rootCause(err error) error {
 	return err
 }
 
-func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
-	conn, err := l.f.opts.Credentials.Dial(ctx, l.address, followService)
+func (l *link) dial(ctx context.Context, service peer.Service) (*peer.Conn, error) {
+	conn, err := l.f.opts.Credentials.Dial(ctx, l.address, service)
 	if err == nil && l.f.shuns(conn.Peer) {
 		conn.Close()
 		l.askIfReadmitted(ctx, conn.Peer.Name)
@@ -248,7 +273,7 @@ func (l *link) replaceIfSilent(ctx, talking context.Context, present *peer.Conn)
 			// The new connection must outlive talking, but an attempt that hangs must not.
 			dialling, giveUp := context.WithCancel(ctx)
 			keep := context.AfterFunc(talking, giveUp)
-			conn, err := l.dial(dialling)
+			conn, err := l.dial(dialling, followService)
 			if keep() && err == nil && present.Received() == heard {
 				return conn
 			}

@@ -191,7 +191,7 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	var sent []store.Record
 	for _, record := range records {
 		last = record.Entry.Position
-		if wants == protocol.SmallEntries && !s.races(record, cursor) || cursor.Skips(recordSize(record)) {
+		if wants != protocol.AllEntries && !s.races(record, cursor) || cursor.Skips(recordSize(record)) {
 			s.unsent = record.Entry.Position
 		} else {
 			sent = append(sent, record)
@@ -226,6 +226,9 @@ func (s *sender) queue(record store.Record, signed bool) error {
 // races reports whether a record should go to a follower that also gets it from another. A record with a shipment should
 // only from the parent, which has the chunks. It would otherwise get far ahead of them.
 func (s *sender) races(record store.Record, cursor protocol.Cursor) bool {
+	if cursor.Wants == protocol.InlineEntries {
+		return bundle.IsInline(record.Bundle)
+	}
 	size, now := recordSize(record), time.Now()
 	if size > protocol.MaxSmallRecord || !cursor.ShippedToo && !bundle.IsInline(record.Bundle) {
 		return false

@@ -10,6 +10,9 @@ import (
 // rarely, and primaries that come back wait only briefly for their followers.
 const hedgeInterval = time.Second
 
+// knockTimeout ends a dial before a second attempt begins, and before the kernel repeats the first.
+const knockTimeout = hedgeInterval * 9 / 10
+
 // dialHedged begins another attempt at each tick, and returns the outcome of the first that ends. The earlier ones go on
 // meanwhile, since the link may only be late.
 func dialHedged(

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -110,6 +111,8 @@ func (f *Follower) chooseParent() {
 		if f.parentHasBacklog() {
 			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
 			f.blameRegionLink()
+		} else if !f.parent.failedJob {
+			current.avoided = backoff.Backoff{} // as with a short cut, mishaps do not add up
 		}
 		current.avoided.Begin(f.now, pausesUpTo(longestAvoided))
 		f.follow(f.bestRival())

@@ -19,11 +19,13 @@ type Log interface {
 // Up is a message from a follower to one of its upstreams. Any may be lost, repeated or overtaken.
 type Up struct {
 	// Subscription, if not zero, is the number of a subscription, which replaces those with lower numbers. Subscribe
-	// then asks for the entries after a position, or for none if it is nil. SmallOnly asks only for small entries.
+	// then asks for the entries after a position, or for none if it is nil. SmallOnly asks only for small entries, and
+	// InlineOnly for those of any length that have no shipment.
 	Subscription uint64           `cbor:",omitempty"`
 	Subscribe    *reflog.Position `cbor:",omitempty"`
 	SmallOnly    bool             `cbor:",omitempty"`
-	// ShippedToo adds to those the entries whose chunks are in shipments. This upstream can be asked for them.
+	InlineOnly   bool             `cbor:",omitempty"`
+	// ShippedToo adds to the small ones the entries whose chunks are in shipments. This upstream can be asked for them.
 	ShippedToo bool     `cbor:",omitempty"`
 	Sharing    *Sharing `cbor:",omitempty"`
 	// Narrow says that the follower's line is likely to be full, so that entries should go first from the start.

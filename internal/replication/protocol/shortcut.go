@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -19,12 +20,14 @@ type shortCut struct {
 	*upstream
 	// broughtAt is when it last brought the next entry.
 	broughtAt time.Duration
-	// failed keeps the relay on the listed tree after a short cut has fallen behind. left is that short cut.
-	failed abstention
-	left   *upstream
+	// doubt is the time for which the relay relies on no short cut, after one has fallen behind. Only a load shows whether
+	// a link can carry it again. So the best one is the contender meanwhile: it sends long records too, but beside the
+	// parent and not in its place. The doubt thus costs bytes, and delays no record.
+	doubt     backoff.Backoff
+	contender *upstream
 }
 
-// judge begins an abstention if the present short cut has kept the node waiting for an entry that the parent has. Only one
+// judge begins a doubt if the present short cut has kept the node waiting for an entry that the parent has. Only one
 // that was still sending may be too narrow, and so fail again. One that was silent has had a mishap, and those do not add up.
 func (s *shortCut) judge(now, waited time.Duration, inLongRecord bool) {
 	isIdle := min(waited, now-s.broughtAt) >= overdueAfter+s.roundTrip()
@@ -32,22 +35,18 @@ func (s *shortCut) judge(now, waited time.Duration, inLongRecord bool) {
 		return
 	}
 	if isIdle && !inLongRecord {
-		s.failed = abstention{}
+		s.doubt = backoff.Backoff{}
 	}
-	s.left = s.upstream
-	s.failed.begin(now)
+	s.unsoundAt = now
+	s.doubt.Begin(now, pausesUpTo(longestAvoided))
 }
 
-// watchLeft ends an abstention early, if the short cut that was left is late without its load, or the tree is no better.
-func (s *shortCut) watchLeft(now time.Duration, nodeIsLate bool) {
-	u := s.left
-	if u == nil {
-		return
+// judgeRace ends the doubt if both the contender and the parent are late. The narrow place is then the relay's own line,
+// which may well have room for one copy.
+func (s *shortCut) judgeRace(parent *upstream) {
+	if s.contender != nil && min(s.contender.lateness, parent.lateness) >= crowdedAfter {
+		s.doubt = backoff.Backoff{}
 	}
-	if u.offer.Subscription != u.subscription.number {
-		s.failed.excuse(now) // what it had queued is still coming
-	}
-	s.failed.watch(now, nodeIsLate || u.lateness >= crowdedAfter || u.unsoundAt == now)
 }
 
 // ShortCut returns the address of the relay's short cut, or nothing.
@@ -72,25 +71,30 @@ func (f *Follower) chooseShortCut() {
 	state, parent := &f.shortCut, f.parent.upstream
 	present := state.upstream
 	if parent == nil || !f.isRelay() || !f.config.Settings.Discover {
-		state.upstream = nil
+		state.upstream, state.contender = nil, nil
 		return
 	}
 	if present != nil {
 		f.parent.relievedAt = f.now
 		state.judge(f.now, parent.waited(f.now, f.Received()), f.host.Unread(present.address) > longMessage)
 	}
-	state.watchLeft(f.now, f.isLate())
+	state.judgeRace(parent)
+	inDoubt := f.now < state.doubt.Until()
 	pool := slices.DeleteFunc(slices.Clone(f.feeds.extra), func(u *upstream) bool {
-		if u == present {
+		if u == present && !inDoubt {
 			return u.delay()+leastSaving >= parent.delay()
 		}
 		// That it is avoided as a parent does not count. If it is still too slow, it will fail as a short cut too.
 		isSteady := f.now-max(u.unsoundAt, u.trailedAt) >= steadyFor && f.now >= u.turnAt
 		return closeTo(parent.delay(), u.delay()) || !isSteady || f.lag() >= crowdedAfter
 	})
-	if state.upstream = nil; len(pool) > 0 && !state.failed.holds(f.now) {
+	var best *upstream
+	if len(pool) > 0 {
 		pool = nearTheLeast(f.leadingToVoters(pool), (*upstream).delay)
-		state.upstream = preferring(pool, func(u *upstream) bool { return u == present })[0]
+		best = preferring(pool, func(u *upstream) bool { return u == present || u == state.contender })[0]
+	}
+	if state.upstream, state.contender = best, nil; inDoubt {
+		state.upstream, state.contender = nil, best
 	}
 }
 

@@ -42,9 +42,10 @@ func (f *Follower) lacksLog(u *upstream) bool {
 	return f.useOf(u) == forRequests && u.offer.Oldest > f.position()
 }
 
-// isSteady reports whether u has been sound for long enough to go back to.
+// isSteady reports whether u has been sound for long enough to go back to, and hears the node.
 func (f *Follower) isSteady(u *upstream) bool {
-	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= max(u.avoided.Until(), u.turnAt)
+	return f.isSound(u) && u.offer.Subscription == u.subscription.number &&
+		f.now-u.unsoundAt >= steadyFor && f.now >= max(u.avoided.Until(), u.turnAt)
 }
 
 func (f *Follower) parentIsBusy() bool { return f.parent.upstream != nil && f.now < f.parent.busyUntil }

@@ -198,9 +198,12 @@ func (u *upstream) waited(now time.Duration, position reflog.Position) time.Dura
 // closeTo reports whether a delay exceeds the best one by too little to matter, or to be measured reliably.
 func closeTo(delay, best time.Duration) bool { return delay <= best+best/4+10*time.Millisecond }
 
+// shortestPause is the first for which a follower does without an upstream. It is over soon after the trouble that caused it.
+const shortestPause = 4 * time.Second
+
 // pausesUpTo are those for which a follower keeps away from an upstream.
 func pausesUpTo(longest time.Duration) backoff.Range {
-	return backoff.Range{Shortest: 4 * time.Second, Longest: longest}
+	return backoff.Range{Shortest: shortestPause, Longest: longest}
 }
 
 // falseFirst orders two flags.

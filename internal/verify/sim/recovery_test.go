@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -129,6 +130,10 @@ var troubles = map[string]func(*world) (end func()){
 		w.onWires("", "", func(l *wire) { l.rate = 40e3 })
 		return func() { w.onWires("", "", func(l *wire) { l.rate = 10 << 20 }) }
 	},
+	"commits outrun the short cut": func(w *world) func() {
+		w.onWires("c", "voter", func(l *wire) { l.rate = 40e3 })
+		return func() { w.onWires("c", "voter", func(l *wire) { l.rate = 10 << 20 }) }
+	},
 }
 
 func TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble(t *testing.T) {
@@ -152,6 +157,20 @@ func TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble(t *testing.T) {
 	}
 }
 
+func TestAReplicaIsBackAtItsRelaySoonAfterLossOrOverload(t *testing.T) {
+	for _, name := range []string{"loss", "commits outrun the links"} {
+		t.Run(name, func(t *testing.T) {
+			discovering(t, append(fiveRegions(), replica("c-replica", "c")), func(w *world) {
+				end := troubles[name](w)
+				w.commitFor(70*time.Second, time.Second)
+				end()
+				w.runFor(backWithin)
+				w.requireOneLink()
+			})
+		})
+	}
+}
+
 func TestBriefTroublesDoNotAddUp(t *testing.T) {
 	discovering(t, fiveRegions(), func(w *world) {
 		for range 6 {
@@ -161,6 +180,42 @@ func TestBriefTroublesDoNotAddUp(t *testing.T) {
 			w.runFor(backWithin)
 			w.requireOneLink()
 		}
+	})
+}
+
+func (w *world) requireParent(n *node, name string) {
+	if feeds := n.process.follower.Status().Feeds; len(feeds) == 0 || feeds[0] != name {
+		w.fail("%s should follow %s, and takes from %v", n.Name, name, feeds)
+	}
+}
+
+func TestTheMishapsOfAParentDoNotAddUp(t *testing.T) {
+	script(t, twoRelays(), func(w *world) {
+		w.settle(tenMilliseconds)
+		for range 4 {
+			end := late("tip", "left", 600*time.Millisecond)(w)
+			w.commitFor(time.Second, time.Second)
+			w.requireParent(w.last(), "right")
+			end()
+			w.runFor(backWithin)
+			w.requireParent(w.last(), "left")
+		}
+	})
+}
+
+func TestAReplicaDoesNotGoBackToAParentThatCannotHearIt(t *testing.T) {
+	script(t, twoRelays(), func(w *world) {
+		w.settle(tenMilliseconds)
+		tip := w.last()
+		tip.wires[0].up.cut = true
+		w.runFor(backWithin)
+		for range 30 {
+			w.commitFor(time.Second, time.Second)
+			w.requireParent(tip, "right")
+		}
+		tip.wires[0].mend()
+		w.runFor(backWithin)
+		w.requireParent(tip, "left")
 	})
 }
 
@@ -234,6 +289,7 @@ func TestANarrowShortCutIsSeldomTried(t *testing.T) {
 			}
 			w.runFor(2850 * time.Millisecond)
 		}
+		t.Logf("%d commits were delayed", delayed)
 		w.requireAtMost(delayed, 10, "commits were delayed")
 	})
 }
@@ -269,16 +325,26 @@ func TestAQuietClusterDoesNotDialTheVoters(t *testing.T) {
 }
 
 // A dial that gets no answer opens another socket each second, so one that may take minutes holds over a hundred.
-func TestARelayThatIsWalledOffFromTheVotersHasOneDialOpenToEach(t *testing.T) {
+func TestARelayThatIsWalledOffFromTheVotersOnlyKnocks(t *testing.T) {
 	discovering(t, fiveRegions(), func(w *world) {
 		end := severed("c", "voter")(w)
 		w.restart(w.nodes[2])
-		w.runFor(35 * time.Second)
-		for _, v := range w.primary.voters {
-			if open := len(w.wire(w.dice, "c", v.name).dialling); open != 1 {
-				w.fail("%d dials to %s are open", open, v.name)
+		w.runFor(15 * time.Second)
+		const seconds = 30
+		w.onWires("c", "voter", func(l *wire) { l.dials = 0 })
+		for range seconds {
+			var earlier []context.Context
+			w.onWires("c", "voter", func(l *wire) {
+				w.requireAtMost(len(l.dialling), 1, "dials are open to a voter")
+				earlier = append(earlier, l.dialling...)
+			})
+			if w.runFor(time.Second); slices.ContainsFunc(earlier, func(dial context.Context) bool { return dial.Err() == nil }) {
+				w.fail("a dial has lasted for long enough to send a second packet")
 			}
 		}
+		w.onWires("c", "voter", func(l *wire) { w.requireAtMost(l.dials, seconds*3/4, "dials went to a voter") })
 		end()
+		w.runFor(backWithin)
+		w.requireOneLink()
 	})
 }
