@@ -43,7 +43,7 @@ func (b Batch) Size() (size int) {
 }
 
 // isLight reports whether a step is too small to be kept waiting for the sake of one big one.
-func (s *Store) isLight(size int) bool { return size <= s.limits.waitingBytes/maxOpenings }
+func (l *limits) isLight(size int) bool { return size <= l.waitingBytes/maxOpenings }
 
 // Apply makes b visible at once. It waits for the disk only if too many steps are waiting already. If it fails it
 // changes nothing. The error is one of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child

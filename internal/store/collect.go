@@ -269,7 +269,7 @@ func (s *Store) FullPassDue() bool {
 		if p.isWasteful() {
 			garbage += p.garbage()
 		}
-		if s.isSmall(p) {
+		if s.limits.isSmall(p) {
 			small++
 		}
 	}

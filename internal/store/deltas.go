@@ -21,16 +21,8 @@ import (
 
 // isWorthKeeping reports whether a chunk should be stored as a delta. Small chunks are not, since they cost little
 // whole and every query reads some.
-func (s *Store) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
-	return len(edit.Delta) > 0 && len(c.Data) >= s.limits.deltaBytes && 2*len(edit.Delta) <= len(c.Data)
-}
-
-// recordWriter chooses the form of each chunk of one flush.
-type recordWriter struct {
-	// cut is the state that is being flushed. Its files stay open while the flush holds its turn.
-	cut *View
-	// bases has, for each chunk that this flush has written, the base that its later versions should use.
-	bases map[chunk.Addr]deltaBase
+func (l *limits) isWorthKeeping(c chunk.Chunk, edit chunk.Edit) bool {
+	return len(edit.Delta) > 0 && len(c.Data) >= l.deltaBytes && 2*len(edit.Delta) <= len(c.Data)
 }
 
 // deltaBase is a chunk that is stored whole, in a record of length bytes.
@@ -41,45 +33,17 @@ type deltaBase struct {
 	latest chunk.Delta
 }
 
-func (s *Store) newRecordWriter(cut *state) *recordWriter {
-	return &recordWriter{cut: &View{store: s, state: cut}, bases: make(map[chunk.Addr]deltaBase, cut.unflushed.Len())}
-}
-
-// append adds a chunk to the tail's pack.
-func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
-	entry := index.Entry{Addr: c.Addr, Leaf: c.leaf, Mended: c.mended}
-	base, delta := w.deltaFor(c)
-	if delta != nil {
-		entry.Location = pack.Append(t.pack, c.Addr, pack.Record{Base: base.addr, Block: delta})
-		base.latest = delta
-	} else {
-		t.packed = pack.Compress(t.packed, c.Data)
-		entry.Location = pack.Append(t.pack, c.Addr, pack.Record{Block: t.packed})
-		base = deltaBase{addr: c.Addr, length: entry.Length}
-	}
-	if len(c.Data) >= w.cut.store.limits.deltaBytes {
-		w.bases[c.Addr] = base
-	}
-	if c.delta != nil {
-		w.cut.store.recent.replace(c.base, c.Addr, recentEdit{c.Data, entry.Location, base})
-	}
-	return entry
-}
-
 // deltaFor returns the base and the delta for c. The delta is nil if c is better stored whole, or if anything cannot be
 // read.
-func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
-	if c.delta == nil {
+func (w *recordWriter) deltaFor(c *plannedRecord) (deltaBase, chunk.Delta) {
+	if c.delta == nil || !w.cut.state.lacksAnyCopy(c.Addr) {
 		return deltaBase{}, nil
 	}
-	if !w.cut.state.lacksAnyCopy(c.Addr) {
-		return deltaBase{}, nil
-	}
-	base, found := w.bases[c.base]
-	if !found {
-		base, found = w.storedBase(c.base)
-	}
-	if !found {
+	var base deltaBase
+	var found bool
+	if c.edited != nil {
+		base = c.edited.form
+	} else if base, found = w.storedBase(c.base); !found {
 		return deltaBase{}, nil
 	}
 	if base.addr == c.base {
@@ -103,11 +67,11 @@ func (st *state) lacksAnyCopy(addr chunk.Addr) bool {
 
 // deltaInPlaceOf makes the choice of deltaFor for an edit of old that has been written whole. It returns nil if that is
 // the better form, or if anything cannot be read.
-func (s *Store) deltaInPlaceOf(
+func (l *limits) deltaInPlaceOf(
 	whole index.Entry, old chunk.Addr, base index.Entry, read func(chunk.Addr) ([]byte, error),
 ) chunk.Delta {
 	data, err := read(whole.Addr)
-	if err != nil || len(data) < s.limits.deltaBytes || base.Addr == whole.Addr {
+	if err != nil || len(data) < l.deltaBytes || base.Addr == whole.Addr {
 		return nil
 	}
 	diff := func(from chunk.Addr) chunk.Delta {

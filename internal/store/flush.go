@@ -37,9 +37,12 @@ type flusher struct {
 	// failure is the error of the latest flush, or nil.
 	failure atomic.Pointer[error]
 
-	// turn is held for a whole flush, and guards tail.
-	turn *semaphore.Weighted
-	tail tail
+	// turn is held for a whole flush, and guards the fields below.
+	turn    *semaphore.Weighted
+	tail    tail
+	records recordWriter
+	// hasSpare says that the file spareName may exist.
+	hasSpare bool
 }
 
 // tail is the pack and the log segment that flushes append to. A failed write or sync cannot be trusted to succeed on a
@@ -51,7 +54,6 @@ type tail struct {
 	logged int64
 	// doubtful keeps the files of each manifest whose write failed, since a crash might still find that manifest.
 	doubtful []*fileSet
-	packed   []byte
 }
 
 func (t *tail) releaseDoubtful() {
@@ -98,7 +100,7 @@ func (f *flusher) commit(ctx context.Context, edit func(next *catalog)) error {
 // unless the store does nothing in the background: then it returns the error.
 func (f *flusher) awaitCapacity(ctx context.Context, size int) error {
 	s := f.store
-	isFull := func(now *state) bool { return s.loadWith(now, size) >= s.limits.waitingBytes }
+	isFull := func(now *state) bool { return s.limits.loadWith(now, size) >= s.limits.waitingBytes }
 	for isFull(s.state.Load()) {
 		err := f.save(ctx, nil, isFull)
 		if err == nil {
@@ -120,9 +122,9 @@ func (f *flusher) awaitCapacity(ctx context.Context, size int) error {
 
 // loadWith is the bytes that count against the limit when a step of a size comes. A light step does not wait for one big
 // one, and a big step does not wait for a few light ones. But big ones share the limit, since each may exceed it alone.
-func (s *Store) loadWith(now *state, size int) int {
-	switch big := s.limits.waitingBytes / 4; {
-	case s.isLight(size) && now.heaviest > big:
+func (l *limits) loadWith(now *state, size int) int {
+	switch big := l.waitingBytes / 4; {
+	case l.isLight(size) && now.heaviest > big:
 		return now.waitingBytes - now.heaviest
 	case size > big && now.waitingBytes > big:
 		return now.waitingBytes + size
@@ -276,22 +278,17 @@ func (f *flusher) appendChunks(cut *state, saved *catalog, made *heldFiles) (sto
 	if cut.unflushed.Len() == 0 {
 		return nil, nil
 	}
-	t, records := &f.tail, f.store.newRecordWriter(cut)
+	t := &f.tail
 	started := func(file *files.File) {
 		made.add(file)
 		saved.addPack(packFile{File: file})
 	}
-	stored = make([]index.Entry, 0, cut.unflushed.Len())
-	for _, p := range cut.waiting {
-		for _, c := range p.fresh {
-			if t.pack, err = f.store.packWithRoom(t.pack, started); err != nil {
-				return nil, err
-			}
-			stored = append(stored, records.append(t, c))
-		}
-	}
-	if cap(t.packed) > f.store.limits.flushBytes {
-		t.packed = nil
+	stored, err = f.records.write(&View{store: f.store, state: cut}, func() (_ *files.Writer, err error) {
+		t.pack, err = f.store.packWithRoom(t.pack, started)
+		return t.pack, err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return stored, t.pack.Sync()
 }
@@ -387,7 +384,7 @@ func (f *flusher) writeCatalog(saved *catalog, edit func(*catalog)) (*state, err
 	held := saved.hold()
 	swapped, err := writeManifest(f.store.dir, saved)
 	if err == nil {
-		err = f.store.keepSpare(saved)
+		err = f.keepSpare(saved)
 	}
 	if err != nil && swapped {
 		t.doubtful = append(t.doubtful, held)

@@ -25,7 +25,7 @@ var smallTree = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 200}
 // tinyLimits make a few dozen changes go through every path.
 func tinyLimits() limits {
 	return limits{
-		flushBytes: 8 << 10, waitingBytes: 32 << 10,
+		flushBytes: 8 << 10, waitingBytes: 32 << 10, laneChunks: 1,
 		checkpointChunks: 40, checkpointRefs: 8, checkpointBytes: 4 << 10,
 		packBytes: 8 << 10, segmentBytes: 2 << 10,
 		stageBytes: 2 << 10, stageEntries: 4,

@@ -40,17 +40,18 @@ func writeManifestAs(name string, dir *files.Dir, c *catalog) (swapped bool, err
 
 // keepSpare follows each new manifest, before any file is removed that the old one named. If it succeeds, the spare is that
 // manifest or absent.
-func (s *Store) keepSpare(c *catalog) error {
+func (f *flusher) keepSpare(c *catalog) error {
+	s := f.store
 	if s.IsArchive() {
 		if _, err := writeManifestAs(spareName, s.dir, c); err == nil { // a full disk must go on to prune
-			s.hasSpare = true
+			f.hasSpare = true
 			return nil
 		}
-	} else if !s.hasSpare {
+	} else if !f.hasSpare {
 		return nil
 	}
 	err := errors.Join(s.dir.Remove(spareName), s.dir.Sync())
-	s.hasSpare = err != nil
+	f.hasSpare = err != nil
 	return err
 }
 
@@ -58,7 +59,7 @@ func (s *Store) keepSpare(c *catalog) error {
 func (s *Store) readManifestOrSpare() (*catalog, error) {
 	saved, err := readManifest(manifestName, s.dir)
 	spare, spareErr := readManifest(spareName, s.dir)
-	s.hasSpare = !errors.Is(spareErr, fs.ErrNotExist)
+	s.flusher.hasSpare = !errors.Is(spareErr, fs.ErrNotExist)
 	isDamaged := errors.Is(err, ErrCorrupt)
 	if errors.Is(err, fs.ErrNotExist) { // unless the directory was emptied but for the spare
 		found, _ := s.dir.List()
@@ -71,7 +72,7 @@ func (s *Store) readManifestOrSpare() (*catalog, error) {
 		}
 	}
 	if err == nil && !s.opts.ReadOnly {
-		err = s.keepSpare(saved)
+		err = s.flusher.keepSpare(saved)
 	}
 	return saved, err
 }

@@ -42,13 +42,13 @@ func (op *opener) begin(p *step, b Batch, targets []chunk.Addr) (first *opening)
 	for _, other := range earlier {
 		o.mayLack, size = o.mayLack || other.mayLack, size+other.size
 	}
-	if len(earlier) >= maxOpenings/4 || size > op.store.limits.waitingBytes/4 && !op.store.isLight(o.size) {
+	if len(earlier) >= maxOpenings/4 || size > op.store.limits.waitingBytes/4 && !op.store.limits.isLight(o.size) {
 		now.hurry() // or else they would pile up
 	}
 	switch {
 	case len(earlier) == maxOpenings:
 		return earlier[maxOpenings-1]
-	case len(earlier) > 0 && size > op.store.limits.waitingBytes && !op.store.isLight(o.size):
+	case len(earlier) > 0 && size > op.store.limits.waitingBytes && !op.store.limits.isLight(o.size):
 		return earlier[0]
 	case b.ShowFirst && len(b.Chunks) == 0:
 		o.bundle = b.Bundle

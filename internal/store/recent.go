@@ -35,10 +35,15 @@ func (r recentEdits) get(entry index.Entry) (edit recentEdit, found bool) {
 	return edit, found && edit.at == entry.Location
 }
 
-// replace keeps a chunk in place of the one that it was made from.
-func (r recentEdits) replace(old, addr chunk.Addr, edit recentEdit) {
+func (r recentEdits) keep(addr chunk.Addr, edit recentEdit) {
 	if r.cache != nil {
-		r.cache.Delete(old)
 		r.cache.Set(addr, edit)
+	}
+}
+
+// drop is for a chunk from which a later version has been made.
+func (r recentEdits) drop(addr chunk.Addr) {
+	if r.cache != nil {
+		r.cache.Delete(addr)
 	}
 }

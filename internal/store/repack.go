@@ -106,13 +106,13 @@ func (r *repacker) put(addr chunk.Addr, record pack.Record) (at pack.Location, e
 	return at, nil
 }
 
-func (s *Store) isSmall(p packFile) bool { return p.Size < s.limits.packBytes/4 }
+func (l *limits) isSmall(p packFile) bool { return p.Size < l.packBytes/4 }
 
 // join copies the small packs end to end into a new one, if there are enough of them. The packs must be sealed, and
 // only the runs that are being rewritten may use them. A record's checksum does not depend on its place, so records are
 // copied unread, and those that were written together stay together.
 func (r *repacker) join(ctx context.Context, packs []packFile) error {
-	packs = slices.DeleteFunc(packs, func(p packFile) bool { return !r.store.isSmall(p) })
+	packs = slices.DeleteFunc(packs, func(p packFile) bool { return !r.store.limits.isSmall(p) })
 	slices.SortStableFunc(packs, func(a, b packFile) int { return cmp.Compare(b.Size, a.Size) })
 	packs = sorted.Crowded(packs, func(p packFile) uint64 { return uint64(p.Size) })
 	slices.SortFunc(packs, func(a, b packFile) int { return cmp.Compare(a.File.ID, b.File.ID) })

@@ -85,7 +85,7 @@ func (sh *shrinking) consider(r bundle.Replacement) error {
 		return nil
 	}
 	read := func(addr chunk.Addr) ([]byte, error) { return sh.view.unpack(addr, nil) }
-	delta := sh.store.deltaInPlaceOf(entry, r.Old, base, read)
+	delta := sh.store.limits.deltaInPlaceOf(entry, r.Old, base, read)
 	if delta == nil {
 		return nil
 	}

@@ -185,7 +185,7 @@ func (r *restaging) writeDeltas(ctx context.Context, commits admittedCommits, ba
 		entries[i], _, err = r.walk.staged.locate(batch[i].New)
 		if base, found := r.baseFor(batch[i].Old); found && r.view.state.lacksAnyCopy(batch[i].New) {
 			read := func(addr chunk.Addr) ([]byte, error) { return commits.Get(ctx, addr) }
-			records[i] = pack.Record{Base: base.Addr, Block: s.deltaInPlaceOf(entries[i], batch[i].Old, base, read)}
+			records[i] = pack.Record{Base: base.Addr, Block: s.limits.deltaInPlaceOf(entries[i], batch[i].Old, base, read)}
 		}
 		return err
 	})

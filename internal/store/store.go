@@ -74,6 +74,8 @@ var (
 type limits struct {
 	// A flush starts early once flushBytes of steps are waiting. At waitingBytes, Apply waits for the flush.
 	flushBytes, waitingBytes int
+	// laneChunks is about how many chunks a core encodes at a time in a flush.
+	laneChunks int
 	// A checkpoint is due after so many chunks, changed refs or bytes of log. They bound memory and the replay at a
 	// start.
 	checkpointChunks, checkpointRefs int
@@ -97,7 +99,7 @@ type limits struct {
 
 func defaultLimits() limits {
 	return limits{
-		flushBytes: 3 << 20, waitingBytes: 32 << 20,
+		flushBytes: 3 << 20, waitingBytes: 32 << 20, laneChunks: 64,
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
 		stageBytes: 4 << 20, stageEntries: 48 << 10, lentBytes: 48 << 20,
@@ -146,8 +148,6 @@ type Store struct {
 	damage atomic.Pointer[error]
 	// displaced is the failure of the latest CheckFiles, or nil.
 	displaced atomic.Pointer[error]
-	// hasSpare says that the file spareName may exist. Once the store is open, only a flush uses it.
-	hasSpare bool
 }
 
 // Head is the end of the prefix of the log that readers see.

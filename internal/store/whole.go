@@ -71,7 +71,7 @@ func (w wholeness) check(chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk
 		} else {
 			needed, fresh = append(needed, edit.Unshared...), append(fresh, freshChunk{Chunk: c, leaf: edit.IsLeaf})
 		}
-		if (comesBefore || !absent) && s.isWorthKeeping(c, edit) {
+		if (comesBefore || !absent) && s.limits.isWorthKeeping(c, edit) {
 			fresh[len(fresh)-1].base, fresh[len(fresh)-1].delta = edit.Base, edit.Delta
 		}
 	}

@@ -38,14 +38,27 @@ func (r Record) IsDelta() bool { return !r.Base.IsZero() }
 // Compress is chunk.Pack, into buf if there is room.
 func Compress(buf, data []byte) chunk.Packed { return s2.EncodeSnappy(buf[:cap(buf)], data) }
 
+// AppendCompressed appends chunk.Pack of data to dst.
+func AppendCompressed(dst, data []byte) []byte {
+	dst = slices.Grow(dst, s2.MaxEncodedLen(len(data)))
+	return dst[:len(dst)+len(Compress(dst[len(dst):], data))]
+}
+
+// Length is the bytes that the record takes in a pack.
+func (r Record) Length() uint32 {
+	if r.IsDelta() {
+		return uint32(chunk.AddrSize + len(r.Block) + checksumSize)
+	}
+	return uint32(len(r.Block) + checksumSize)
+}
+
 // Append adds a record to a pack, and returns its place.
 func Append(w *files.Writer, addr chunk.Addr, record Record) Location {
 	var base []byte
 	if record.IsDelta() {
 		base = record.Base[:]
 	}
-	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), IsDelta: record.IsDelta()}
-	at.Length = uint32(len(base) + len(record.Block) + checksumSize)
+	at := Location{Pack: w.ID, Offset: uint32(w.Offset()), Length: record.Length(), IsDelta: record.IsDelta()}
 	var sum [checksumSize]byte
 	binary.LittleEndian.PutUint32(sum[:], files.Checksum(files.Checksum(seed(addr, at), base), record.Block))
 	w.Append(base, record.Block, sum[:])
