@@ -16,8 +16,8 @@ func DiffAlong(base, data []byte, anchors []Anchor) Delta {
 	if len(base) < s2.MinDictSize || len(base)+len(data) > math.MaxUint16 {
 		return Diff(base, data)
 	}
-	var buf [1024]byte
-	w := newRunWriter(buf[:], data)
+	w := newRunWriter(data)
+	defer w.release()
 	before := 0
 	for _, next := range append(anchors, Anchor{len(data), len(base) - len(data)}) {
 		// What lies between two anchors has moved with one of them.

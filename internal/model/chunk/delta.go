@@ -62,8 +62,8 @@ func quickDiff(base, data []byte) Delta {
 		return nil
 	}
 	matcher := Matcher{Base: base, Data: data}
-	var buf [512]byte
-	w := newRunWriter(buf[:], data)
+	w := newRunWriter(data)
+	defer w.release()
 	const alwaysWorthIt = 400
 	for limit := max(len(data)/8, alwaysWorthIt); ; {
 		end := min(len(data), w.done+limit-len(w.out)+word)

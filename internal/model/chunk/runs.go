@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 )
 
 // A delta is an S2 block: the length of its chunk, and then literals and copies. The base counts as lying just before
@@ -24,10 +25,23 @@ type runWriter struct {
 	data, out []byte
 	// done is the end of the last run, and offset its offset.
 	done, offset int
+	// older and newer are memory for Compose.
+	older, newer []run
 }
 
-func newRunWriter(buf, data []byte) runWriter {
-	return runWriter{data: data, out: binary.AppendUvarint(buf[:0], uint64(len(data)))}
+// runWriters keeps their memory, which would otherwise be several times that of the deltas.
+var runWriters = sync.Pool{New: func() any { return new(runWriter) }}
+
+// newRunWriter returns one that must be released.
+func newRunWriter(data []byte) *runWriter {
+	w := runWriters.Get().(*runWriter)
+	w.data, w.out, w.done, w.offset = data, binary.AppendUvarint(w.out[:0], uint64(len(data))), 0, 0
+	return w
+}
+
+func (w *runWriter) release() {
+	w.data = nil
+	runWriters.Put(w)
 }
 
 // add writes the bytes since the last run as they are, and then r, which has at least shortestRun bytes.
@@ -139,17 +153,17 @@ func readTag(b [4]byte) tag {
 // Compose returns data as a delta on the base of first, without reading that base. second must be data as a delta on
 // the chunk of first. Compose returns nil if it cannot, as for most deltas that S2's own encoder has made.
 func Compose(first, second Delta, data []byte) Delta {
-	var room [2][32]run
-	older, middleSize, ok := first.appendRuns(room[0][:0], 0)
+	w := newRunWriter(data)
+	defer w.release()
+	older, middleSize, ok := first.appendRuns(w.older[:0], 0)
 	if !ok {
 		return nil
 	}
-	newer, size, ok := second.appendRuns(room[1][:0], middleSize)
+	newer, size, ok := second.appendRuns(w.newer[:0], middleSize)
 	if !ok || size != len(data) {
 		return nil
 	}
-	var buf [512]byte
-	w := newRunWriter(buf[:], data)
+	w.older, w.newer = older, newer
 	for _, r := range newer {
 		// shift is how much later the run lies in the middle chunk than in data.
 		shift := middleSize - r.offset
