@@ -5,6 +5,8 @@ package sha512x8
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/cpu"
 )
@@ -43,18 +45,34 @@ func widest() int {
 }
 
 func sumInLanes(messages Messages, width int) {
-	h := hasher{messages: messages, width: width}
+	h := hashers.Get().(*hasher)
+	h.messages, h.width, h.waiting = messages, width, h.waiting[:0]
+	for i := range messages.Len() {
+		if message := messages.Message(i); len(message) > longest {
+			messages.SetSum(i, sha512.Sum512(message))
+		} else {
+			h.waiting = append(h.waiting, uint64(len(message))<<numberBits|uint64(i))
+		}
+	}
+	slices.Sort(h.waiting)
 	for h.step() {
 	}
+	h.messages = nil
+	hashers.Put(h)
 }
 
-// hasher gives a lane the next message as soon as it has finished one.
+var hashers = sync.Pool{New: func() any { return new(hasher) }}
+
+const numberBits = 40
+
+// hasher gives a lane the next message as soon as it has finished one. The longest go first, so that the lanes end together.
 type hasher struct {
 	messages Messages
 	width    int
-	next     int
-	state    [8][lanes]uint64
-	lanes    [lanes]lane
+	// waiting has the length of each message that has no lane yet, and below that its number.
+	waiting []uint64
+	state   [8][lanes]uint64
+	lanes   [lanes]lane
 }
 
 type lane struct {
@@ -100,12 +118,9 @@ func (h *hasher) step() bool {
 // refill returns the next blocks of a lane.
 func (h *hasher) refill(l int) []byte {
 	lane := &h.lanes[l]
-	for ; lane.blocks == nil && h.next < h.messages.Len(); h.next++ {
-		if message := h.messages.Message(h.next); len(message) > longest {
-			h.messages.SetSum(h.next, sha512.Sum512(message))
-		} else {
-			h.begin(l, message)
-		}
+	if last := len(h.waiting) - 1; lane.blocks == nil && last >= 0 {
+		h.begin(l, int(h.waiting[last]&(1<<numberBits-1)))
+		h.waiting = h.waiting[:last]
 	}
 	if len(lane.blocks) == 0 && lane.endSize > 0 {
 		lane.blocks, lane.endSize = lane.end[:lane.endSize], 0
@@ -113,11 +128,12 @@ func (h *hasher) refill(l int) []byte {
 	return lane.blocks
 }
 
-func (h *hasher) begin(l int, message []byte) {
+func (h *hasher) begin(l, number int) {
+	message := h.messages.Message(number)
 	const leastPadding = 1 + 16 // a set bit, and the length
 	whole := len(message) &^ (sha512.BlockSize - 1)
 	lane := &h.lanes[l]
-	lane.message, lane.blocks = h.next, message[:whole]
+	lane.message, lane.blocks = number, message[:whole]
 	lane.endSize = sha512.BlockSize
 	if len(message)-whole+leastPadding > sha512.BlockSize {
 		lane.endSize *= 2
