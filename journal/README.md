@@ -146,6 +146,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [recipes-for-writes](recipes-for-writes.md): planning a write from its first row, once for each shape
 - [landmarks](landmarks.md): how a merge leaps over the commits that it need not read
 - [more-work-in-the-queue](more-work-in-the-queue.md): merges, second runs and changesets in a branch's queue
+- [merging-a-moving-source](merging-a-moving-source.md): a merge takes its source as it read it
 - [one-merge-at-a-time](one-merge-at-a-time.md): a first step against the cliff in lag at high rates
 - [sketches-on-idle-cores](sketches-on-idle-cores.md): the rows of a long write are worked out ahead, and what imports cost
 - [trees-and-patches-at-the-origin](trees-and-patches-at-the-origin.md): the roofline of the editor and the packer, and what each change gained

@@ -15,7 +15,7 @@ That study tried these on one voter with 8 cores, which was offered 500 changese
 | As it was | 214, 188 | |
 | One merge at a time for each *target* | | Merges of different sources need not race, and they waited 2 s. The p99 was 4,033 ms at 350 |
 | **One at a time for each source and target; those that waited read anew** | 355, 324 | Built. No answer changes |
-| Merge the source's commit as it was read, though the source has moved | 316, 362 | It changes a promise. Not built yet |
+| Merge the source's commit as it was read, though the source has moved | 316, 362 | It changes a promise. [Built later](merging-a-moving-source.md) |
 | The last two together | 420, 394 | |
 
 The gate is a second set of [the branches' queues](one-queue-for-a-branch.md), keyed by the pair, so it has no logic of its own for fairness or for giving up.
@@ -35,7 +35,7 @@ Three voters, a relay and a replica shared an idle machine of 32 cores, on loopb
 | 250 | 236; 1,051; 107 | 112, 121, 110 |
 | 350 | 12,886; 7,815; 5,222 | 5,001; 2,673; 3,027 |
 
-**The cliff is lower, and still there.** A merge still loses whenever its source moves, which a busy one does every 20 to 30 ms.
+**The cliff was lower, and still there.** A merge still [lost whenever its source moved](merging-a-moving-source.md), which a busy one does every 20 to 30 ms.
 
 ```sh
 relaychain-check bench --system relaychain --scenario changesets --branches 10 --features 300000 --changes 0/s --queries 0 \

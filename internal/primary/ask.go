@@ -209,7 +209,7 @@ func (g sequencer) AskLeader(
 		marker := staged.(*stage).NewMarker()
 		var fits bool
 		// Whatever stops the packing will stop this voter's own try too, and be reported then.
-		packed, fits, _ = staged.(*stage).describe(moves, marker, staged).Pack(ctx)
+		packed, fits, _ = staged.(*stage).describe(&reflog.Proposal{Updates: moves}, marker, staged).Pack(ctx)
 		marker.Release()
 		if !fits {
 			return repo.Answer{}, repo.ErrNotAsked

@@ -117,7 +117,7 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Wr
 	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool, l.stage.Size()/usualChunk)}
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
 	old := chunk.Either(earlier, l.stage)
-	commit := l.stage.describe(l.proposal.Updates, walk, old)
+	commit := l.stage.describe(l.proposal, walk, old)
 	w := &command.Write{Proposal: l.proposal, Chained: true}
 	if err = l.stage.packRecord(ctx, commit, w); w.Unpacked == nil {
 		return nil, false, err

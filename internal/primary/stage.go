@@ -125,20 +125,20 @@ func (st *stage) packRecord(ctx context.Context, commit bundle.Commit, w *comman
 // From longRecordDistance on, the round trips of a shipment take longer than a long record holds up the entries behind it.
 const longRecordDistance = 20 * time.Millisecond
 
-// describe readies the chunks of some updates for packing.
-func (st *stage) describe(updates []reflog.Update, fresh bundle.Fresh, old chunk.Getter) bundle.Commit {
+// describe readies the chunks of a proposal for packing.
+func (st *stage) describe(p *reflog.Proposal, fresh bundle.Fresh, old chunk.Getter) bundle.Commit {
 	if st.cache != nil {
 		old = chunk.Either(st.cache, old)
 	}
 	wr := st.writer
 	long := wr.seat.rounds.distance() >= longRecordDistance
-	return bundle.Commit{Format: wr.opts.Format, Updates: updates, Fresh: fresh, Old: old, LongRecord: long}
+	return bundle.Commit{Format: wr.opts.Format, Updates: p.Updates, Merged: p.Merged, Fresh: fresh, Old: old, LongRecord: long}
 }
 
 // unsent describes the chunks of p that have not gone ahead, for one walk.
 func (st *stage) unsent(view *store.View, p *reflog.Proposal) (_ bundle.Commit, release func()) {
 	marker := st.NewMarker()
-	commit := st.describe(p.Updates, marker, view)
+	commit := st.describe(p, marker, view)
 	if len(st.shipped) > 0 {
 		commit.Fresh = absentOnly{marker, view}
 	}

@@ -8,25 +8,19 @@ import (
 	"github.com/relaychain/relaychain/internal/model/patch"
 )
 
-// A merge has no rows that one of its parents lacks. Its proposal expects the merged ref to stay where it is, so a node
-// that is up to date has all which that reaches. Each chunk of a merge therefore has sources on both sides.
+// A merge has no rows that one of its parents lacks. It lands only if a ref reaches the merged commit, so a node that is
+// up to date has all which that reaches. Each chunk of a merge therefore has sources on both sides.
 
 // addMergedParents gives each root that is such a merge its second source.
 func (c Commit) addMergedParents(ctx context.Context, roots []item) {
-	kept := map[chunk.Addr]bool{}
-	for _, u := range c.Updates {
-		if u.Target == u.Expect.Target {
-			kept[u.Target] = true
-		}
-	}
-	for i := 0; i < len(roots) && len(kept) > 0; i++ {
+	for i := 0; i < len(roots) && !c.Merged.IsZero(); i++ {
 		root := &roots[i]
-		if kept[root.Addr] {
+		if root.Addr == c.Merged {
 			continue
 		}
 		data, _ := c.Fresh.Get(ctx, root.Addr) // the walk meets any error again
-		if parents := c.Format.Parents(data); len(parents) > 1 && kept[parents[1]] {
-			root.Sources = append(root.Sources, patch.Source{Chunk: chunk.Chunk{Addr: parents[1]}, IsMerged: true})
+		if parents := c.Format.Parents(data); len(parents) > 1 && parents[1] == c.Merged {
+			root.Sources = append(root.Sources, patch.Source{Chunk: chunk.Chunk{Addr: c.Merged}, IsMerged: true})
 		}
 	}
 }

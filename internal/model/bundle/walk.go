@@ -23,8 +23,10 @@ type Fresh interface {
 type Commit struct {
 	Format  chunk.Format
 	Updates []reflog.Update
-	Fresh   Fresh
-	// Old has what the old targets of Updates reach.
+	// Merged is as in reflog.Proposal.
+	Merged chunk.Addr
+	Fresh  Fresh
+	// Old has what Merged and the old targets of Updates reach.
 	Old chunk.Getter
 	// LongRecord lets more fit in a record, for voters that are far from each other.
 	LongRecord bool

@@ -64,10 +64,10 @@ type Format interface {
 	// It fails on bytes that it does not fully understand, since those could hide an address.
 	Children(dst []Addr, data []byte) ([]Addr, error)
 	// Parents lists the children of a commit that are earlier commits, the most similar first. Other chunks have none.
-	// It only guides the choice of deltas, so a wrong answer costs nothing but bytes.
+	// The outcomes of a Raft log depend on it, so it may never change its answer.
 	Parents(data []byte) []Addr
 	// Keys appends what the first children are listed under, in the order of Children, with nil for a child that has no
-	// key. A child's next version mostly has the same key. Like Parents, it only guides the choice of deltas.
+	// key. A child's next version mostly has the same key. It only guides the choice of deltas.
 	Keys(dst [][]byte, data []byte) [][]byte
 	// OpenNode reports whether data is a sound node of a tree, and if so makes n point into it. It reuses n.Weights.
 	OpenNode(n *Node, data []byte) bool

@@ -11,7 +11,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 func (o *origin) commit(t testing.TB, c change, parents ...chunk.Addr) change {
@@ -50,7 +49,7 @@ func TestAMergeSendsNoRowOfEitherParentAgain(t *testing.T) {
 		merge := o.commit(t, o.edit(t, theirEdits), ours.to, theirs.to)
 
 		twoSided := merge.commit()
-		twoSided.Updates = append(twoSided.Updates, reflog.Update{Expect: reflog.State{Target: theirs.to}, Target: theirs.to})
+		twoSided.Merged = theirs.to
 		packed, _, err := twoSided.Pack(t.Context())
 		require.NoError(t, err)
 		require.Less(t, len(packed), len(merge.pack(t))/3, "%d edits", count)

@@ -70,6 +70,8 @@ type Author struct {
 type Guard struct {
 	Name        string
 	Incarnation Position
+	// Reaches, unless it is zero, must be that target or a near ancestor of it: see CheckReach.
+	Reaches chunk.Addr
 }
 
 // Proposal asks for one entry. All of it takes effect, or none.
@@ -80,6 +82,8 @@ type Proposal struct {
 	Scope    Scope
 	Updates  []Update
 	Guards   []Guard
+	// Merged, unless it is zero, is a commit that the ref of a guard reaches. Only the voter that packs the chunks knows it.
+	Merged chunk.Addr
 	// Watches are left out while a voter runs a release that does not know them.
 	Watches []Watch
 	// NoTombstoneSince, if not zero, refuses a create when any ref was deleted after that position. Deleted names are

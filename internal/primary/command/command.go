@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -30,6 +31,7 @@ import (
 //	chained write: the same, and then  count external(20)...
 //	decision: a write, and then its decision.Edit in CBOR
 //	watched write: a write, and then  count (pattern digest(16))...
+//	each, if its kind has the bit withReach, has a commit(20) after the incarnation of each guard
 //	each, if its kind has the bit withAuthor, ends in:  user account
 //	order: CBOR
 //
@@ -51,6 +53,7 @@ const (
 	withAuthor = 0x80
 	// withFencing is set in every write of this release.
 	withFencing = 0x40
+	withReach   = 0x20
 )
 
 // The offsets in a write.
@@ -91,11 +94,16 @@ type Write struct {
 	Edit []byte
 }
 
-// OldTargets lists the commits that the write moves refs from. Its bundle may hold deltas against their chunks.
+// OldTargets lists the commits that the write moves refs from, or merges. Its bundle may hold deltas against their chunks.
 func (w *Write) OldTargets() (addrs []chunk.Addr) {
 	for _, u := range w.Updates {
 		if len(w.Bundle) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
 			addrs = append(addrs, u.Expect.Target)
+		}
+	}
+	for _, guard := range w.Guards {
+		if len(w.Bundle) > 0 && !guard.Reaches.IsZero() {
+			addrs = append(addrs, guard.Reaches)
 		}
 	}
 	return addrs
@@ -177,8 +185,12 @@ func (w *Write) Encode() []byte {
 		}
 	}
 	b = binary.AppendUvarint(b, uint64(len(w.Guards)))
+	hasReach := slices.ContainsFunc(w.Guards, func(guard reflog.Guard) bool { return !guard.Reaches.IsZero() })
 	for _, guard := range w.Guards {
 		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
+		if hasReach {
+			b = append(b, guard.Reaches[:]...)
+		}
 	}
 	b = codec.AppendBytes(b, w.Bundle)
 	if w.Chained {
@@ -204,6 +216,9 @@ func (w *Write) Encode() []byte {
 	if w.Author.Name != "" {
 		b[0] |= withAuthor
 		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
+	}
+	if hasReach {
+		b[0] |= withReach
 	}
 	b[0] |= withFencing
 	binary.LittleEndian.PutUint64(b[checksumAt:], checksumOf(b))
@@ -253,7 +268,7 @@ func ReadingOf(data []byte) clocks.Reading {
 	return r
 }
 
-func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing) }
+func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing | withReach) }
 
 // IsWrite tells a write from an order.
 func IsWrite(data []byte) bool {
@@ -295,6 +310,9 @@ func DecodeWrite(data []byte) (*Write, error) {
 	w.Guards = make([]reflog.Guard, r.Count(minGuardSize))
 	for i := range w.Guards {
 		w.Guards[i] = reflog.Guard{Name: string(r.Bytes()), Incarnation: reflog.Position(r.Uvarint())}
+		if data[0]&withReach != 0 {
+			r.Fill(w.Guards[i].Reaches[:])
+		}
 	}
 	w.Bundle, w.Chained = r.Bytes(), kind == commandChainedWrite
 	if w.Chained {

@@ -24,7 +24,7 @@ func sampleWrite() *Write {
 					}, Target: chunk.Addr{5}, Force: true,
 				}, {Name: "b"},
 			},
-			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}},
+			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}, {Name: "d", Incarnation: 8, Reaches: chunk.Addr{9}}},
 		},
 		Bundle: []byte("bundle"), ShippedBytes: 99,
 	}

@@ -205,6 +205,11 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	} else {
 		entry, err = m.Next(view, w)
 	}
+	if err == nil {
+		if err = w.CheckReach(ctx, view, m.format, view); m.mayLack && m.isLost(err) {
+			err = nil
+		}
+	}
 	if IsRefusal(err) {
 		s.outcome.Err = err
 		return nil

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -204,16 +205,21 @@ func TestAnOvertakenMergeEndsAsOneThatBeganLater(t *testing.T) {
 			}[random.IntN(5)]}, meanwhile...)
 		}
 		var overtaken atomic.Bool
+		// A merge that did not run again has the source as it read it.
+		source := "side"
 		play := func(overtake func()) (ends []string) {
 			c.createForChanges("db")
 			// Without the empty commit, like changes within one millisecond would be one commit.
 			c.must("CALL dolt_checkout('-b', 'side')", "CALL dolt_commit('--allow-empty', '-m', 'begun')")
 			c.try(theirs)
-			c.must("CALL dolt_checkout('main')")
+			c.must("CALL dolt_tag('read')", "CALL dolt_checkout('main')")
 			c.try(ours)
 			rival.must("USE db")
 			overtake()
-			isRefused := strings.HasPrefix(c.ask("CALL dolt_merge('--no-ff', 'side')"), "error")
+			isRefused := strings.HasPrefix(c.ask("CALL dolt_merge('--no-ff', ?)", source), "error")
+			if !isRefused && c.ask("SELECT hashof('HEAD^2') = hashof('read')") == "1" {
+				source = "read"
+			}
 			node.SetFaults(repotest.Faults{})
 			ends = append(c.changedTables(), c.ask("SELECT COUNT(*) FROM dolt_log"), fmt.Sprint(isRefused))
 			c.must("DROP DATABASE db")
@@ -233,7 +239,6 @@ func TestAnOvertakenMergeEndsAsOneThatBeganLater(t *testing.T) {
 	require.Greater(t, min(merged, refused), 20)
 }
 
-// Each takes the turn of its source, and then needs the other's.
 func TestBusyBranchesThatMergeEachOtherLoseNoRow(t *testing.T) {
 	const rounds = 40
 	server := serve(t, Options{Node: newNode(t)})
@@ -258,23 +263,58 @@ func TestBusyBranchesThatMergeEachOtherLoseNoRow(t *testing.T) {
 	c.expect("SELECT COUNT(*) FROM t", fmt.Sprint(2+2*rounds))
 }
 
+func TestAMergeHasItsSourceAsItReadItUnlessThatIsLost(t *testing.T) {
+	const grow = "UPDATE t SET v = 13 WHERE id = 1"
+	races := []struct {
+		meanwhile []string
+		// value is that of the source's row in the end. It is empty if the merge fails.
+		value string
+	}{
+		{[]string{grow}, "12"},
+		{[]string{grow, "CALL dolt_commit('--amend', '-m', 'again')"}, "12"},
+		{[]string{"CALL dolt_reset('--hard', 'HEAD~1')"}, "11"},
+		{[]string{"CALL dolt_reset('--hard', 'HEAD~1')", grow}, "13"},
+		{[]string{"USE db", "CALL dolt_branch('-D', 'side')"}, ""},
+		{[]string{grow, "USE db", "CALL dolt_branch('-m', 'side', 'old')", "CALL dolt_branch('side', 'old')"}, "13"},
+	}
+	// The first merge is a fast-forward, the second uses the queue, and the third cannot.
+	for _, way := range []struct{ ours, option string }{
+		{"DO 0", ""},
+		{"UPDATE t SET v = 21 WHERE id = 2", ""},
+		{"UPDATE t SET v = 21 WHERE id = 2", "'--squash', "},
+	} {
+		node := newNode(t)
+		c, rival := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
+		c.must("CALL dolt_tag('start')")
+		for _, race := range races {
+			c.must("CALL dolt_reset('--hard', 'start')", "CALL dolt_branch('-f', 'side')", way.ours)
+			rival.must("USE `db/side`", "UPDATE t SET v = 11 WHERE id = 1", "UPDATE t SET v = 12 WHERE id = 1")
+			onSubmit(node, func() {
+				for _, statement := range race.meanwhile {
+					assert.NotRegexp(t, "^error", rival.ask(statement))
+				}
+			})
+			answer := c.ask("CALL dolt_merge(" + way.option + "'side')")
+			assert.Equal(t, race.value == "", strings.HasPrefix(answer, "error"), "%v, %v: %s", way, race, answer)
+			assert.Equal(t, cmp.Or(race.value, "10"), c.ask("SELECT v FROM t WHERE id = 1"), "%v, %v", way, race)
+		}
+	}
+}
+
 func TestAMergeWhoseSourceHasMovedStillBuildsOnACommitUnderWay(t *testing.T) {
 	node := newNode(t)
 	watcher := &queueWatcher{Sequencer: node.Sequencer()}
-	scripted := scriptedNode{sequencedNode{node, watcher}, make(chan func() error, 2)}
+	scripted := scriptedNode{sequencedNode{node, watcher}, make(chan func() error, 1)}
 	server := serve(t, Options{Node: scripted})
 	c, neighbour, rival := server.withTable(), server.connect("db"), serve(t, Options{Node: node}).connect("db")
 	c.must("CALL dolt_branch('side')", "UPDATE `db/side`.t SET v = 11 WHERE id = 1", "UPDATE t SET v = 21 WHERE id = 2")
-	scripted.steps <- func() error {
-		assert.Empty(t, rival.ask("UPDATE `db/side`.t SET v = 12 WHERE id = 1"))
-		return nil
-	}
 	waits := make(chan func(), 1)
 	scripted.steps <- func() error {
+		assert.Empty(t, rival.ask("UPDATE `db/side`.t SET v = 12 WHERE id = 1"))
 		waits <- keepUnderWay(node, neighbour, "INSERT INTO t VALUES (3, 30)", &watcher.chained, nil)
 		return nil
 	}
 	c.must("CALL dolt_merge('side')")
 	(<-waits)()
-	c.expect("SELECT * FROM t", "1,12; 2,21; 3,30")
+	c.expect("SELECT * FROM t", "1,11; 2,21; 3,30")
 }

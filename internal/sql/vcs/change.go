@@ -15,12 +15,15 @@ import (
 )
 
 // change builds one proposal from one view. Every ref that it reads to decide goes into the proposal as an
-// expectation, so the operation is the same as if it had all happened at its entry's position.
+// expectation, so the operation is the same as if it had all happened at its entry's position. The source of a
+// merge is the exception: see mergeSource.
 type change struct {
 	*Tx
 	proposal reflog.Proposal
 	// queue, unless it is nil, has the same effect as the proposal, by way of the branch's queue.
 	queue func() error
+	// beforeSubmit, unless it is nil, adds to the proposal once it has its turns.
+	beforeSubmit func() error
 	// mayQueueNextTime says that after a conflict the change is likely to have such a way, and so needs no turn.
 	mayQueueNextTime bool
 }
@@ -56,11 +59,7 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		if changes, err := c.checkIncarnations(seen); !changes || err != nil {
 			return err
 		}
-		if c.queue != nil {
-			err = c.queue()
-		} else if err = c.awaitTurns(ctx); err == nil {
-			_, err = t.submit(ctx, &c.proposal)
-		}
+		err = c.send(ctx)
 		if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
 			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it",
 				twin.Twin, ErrExists, twin.Name)
@@ -78,6 +77,20 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			return err
 		}
 	}
+}
+
+func (c *change) send(ctx context.Context) error {
+	if c.queue != nil {
+		return c.queue()
+	}
+	err := c.awaitTurns(ctx)
+	if err == nil && c.beforeSubmit != nil {
+		err = c.beforeSubmit()
+	}
+	if err == nil {
+		_, err = c.submit(ctx, &c.proposal)
+	}
+	return err
 }
 
 // awaitTurns takes those of the contested refs that the change moves, or it would spoil the work of whoever holds one.

@@ -95,12 +95,15 @@ func checkIncarnation(ref reflog.Ref, read, found reflog.State) error {
 }
 
 func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
-	move := reflog.Update{Name: d.Ref.Name, Expect: from, Target: to}
-	return &reflog.Proposal{
+	p := &reflog.Proposal{
 		Request: d.Request, Author: d.Author, Database: d.Ref.Database,
-		Updates: append([]reflog.Update{move}, d.Merge.expectations()...),
+		Updates: []reflog.Update{{Name: d.Ref.Name, Expect: from, Target: to}},
 		Locks:   uint64(d.Locks), Fencing: d.Fencing,
 	}
+	if d.Merge != nil {
+		d.Merge.Source.guard(p, d.Merge.Theirs)
+	}
+	return p
 }
 
 func (d *draft) changedSince(cause error) error {

@@ -138,7 +138,7 @@ func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (r
 		return nil, branchHead{}, err
 	}
 	d.meetLocks(view)
-	return view, head, d.Merge.checkSource(view)
+	return view, head, d.Merge.followSource(ctx, t.repo, view, d.chunks)
 }
 
 // propose replays a draft on its appliedHead, and writes its commit.

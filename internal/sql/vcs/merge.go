@@ -2,14 +2,11 @@ package vcs
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -29,14 +26,13 @@ const mergePrefix = "Merge branch '"
 func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions) (outcome Outcome, err error) {
 	tries := 0
 	var gate mergeGate
-	var lost *lostMerge
 	defer gate.leave(t.repo)
 	err = t.apply(ctx, at.Database, func(c *change) error {
 		ours, err := c.currentBranch(ctx, at)
 		if err != nil {
 			return err
 		}
-		theirs, err := c.resolve(ctx, at.Relative(spec))
+		theirs, err := c.Resolve(ctx, at.Relative(spec))
 		if err != nil {
 			return err
 		}
@@ -53,18 +49,15 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 				options.Mark = serial.OwnMerge
 			}
 		}
-		replayable, from := lost.withGains(ctx, c, theirs.Commit), ours
-		if replayable != nil && tries < maxQueuedMerges && !t.holds(ours.Source.Ref) {
-			from.Commit, outcome = lost.ours, Outcome{Head: lost.made, Moved: true}
-		} else {
-			outcome, replayable, err = c.merge(ctx, ours.Commit, theirs.Commit, options)
-		}
+		var replayable *table.Merged
+		outcome, replayable, err = c.merge(ctx, ours.Commit, theirs.Commit, options)
 		c.set(ours.Source, outcome.Head, false)
 		c.mayQueueNextTime = outcome.FastForward
-		if tries++; replayable != nil && tries <= maxQueuedMerges && !t.holds(ours.Source.Ref) && len(t.protected()) == 0 {
-			lost = &lostMerge{from.Commit, theirs.Commit, outcome.Head, *replayable}
+		c.beforeSubmit = func() error { return c.guardSource(ctx, theirs) }
+		// With the turn of its source it must not wait in the branch's queue: turns are taken in the order of their refs.
+		if tries++; replayable != nil && tries <= maxQueuedMerges && len(t.turns)+len(t.protected()) == 0 {
 			c.queue = func() (err error) {
-				outcome.Head, err = c.landMerge(ctx, from, theirs, *replayable, options.Meta)
+				outcome.Head, err = c.landMerge(ctx, ours, theirs, *replayable, options.Meta)
 				return err
 			}
 		}
@@ -113,31 +106,4 @@ func (c *change) merge(
 		return Outcome{}, nil, err
 	}
 	return Outcome{Head: made.Addr, Moved: true}, replayable, nil
-}
-
-func (t *Tx) holds(ref reflog.Ref) bool {
-	return slices.ContainsFunc(t.turns, func(turn heldTurn) bool { return turn.ref == ref })
-}
-
-// lostMerge is a try that did not land.
-type lostMerge struct {
-	ours, theirs *commit.Commit
-	made         chunk.Addr
-	merged       table.Merged
-}
-
-// withGains adds what the source has gained since. It returns nil if the merge must be made anew. l may be nil.
-func (l *lostMerge) withGains(ctx *sql.Context, c *change, theirs *commit.Commit) *table.Merged {
-	if l == nil || l.theirs.Addr == theirs.Addr {
-		return nil
-	}
-	m, merged := c.merging(), l.merged
-	alike, err := m.mergesAlike(ctx, l.theirs, theirs, l.ours)
-	if alike && err == nil {
-		merged.Root, err = table.RowChanges(nil).Merge(ctx, m.store, table.Replay, l.theirs.Root, merged.Root, theirs.Root)
-	}
-	if !alike || err != nil {
-		return nil
-	}
-	return &merged
 }

@@ -3,8 +3,6 @@ package vcs
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -18,20 +16,14 @@ import (
 // Most merges only bring rows that our side has left alone: see table.Merged. Such a merge lands as a transaction does,
 // and so keeps no other writer waiting. Whenever its replay could differ from a new merge, it is made anew.
 
-const (
-	// maxQueuedMerges lets a merge lose once as a fast-forward, and once to a writer of its source.
-	maxQueuedMerges = 3
-	// sourcePatience is how long a merge that is landing keeps the turn of its source. It has taken that one first, whatever
-	// the order of the two, so another transaction may be waiting for it with the branch's own.
-	sourcePatience = time.Second
-)
+// maxQueuedMerges lets a merge lose once as a fast-forward, and once to a merge of the same source by another voter.
+const maxQueuedMerges = 3
 
 // mergeDraft is the part of a draft that makes its commit a merge.
 type mergeDraft struct {
 	// Ours and Theirs are the commits that were merged.
 	Ours, Theirs chunk.Addr
-	// Source, if it exists, is the ref that named Theirs. It must stay where it is.
-	Source reflog.LiveRef
+	Source       mergeSource
 }
 
 // landMerge lands the change that a merge of two revisions brings to the first. It fails with a
@@ -45,12 +37,7 @@ func (c *change) landMerge(
 	}
 	d := c.draft(into, merged.Root)
 	d.Meta, d.editBytes = meta, int64(merged.EditBytes)
-	d.Merge = &mergeDraft{Ours: ours.Commit.Addr, Theirs: theirs.Commit.Addr, Source: theirs.Source}
-	held := c.turns
-	c.turns = nil
-	releaseSource := sync.OnceFunc(func() { release(held) })
-	defer releaseSource()
-	defer time.AfterFunc(sourcePatience, releaseSource).Stop()
+	d.Merge = &mergeDraft{Ours: ours.Commit.Addr, Theirs: theirs.Commit.Addr, Source: sourceOf(theirs)}
 	landed, err := c.landForOwner(ctx, into, &d)
 	if isRowClash(err) {
 		err = d.overtaken()
@@ -60,24 +47,12 @@ func (c *change) landMerge(
 
 func (d *draft) overtaken() error { return &reflog.ConflictError{Ref: d.Ref, Expected: d.Read} }
 
-// expectations is for the proposal. m may be nil.
-func (m *mergeDraft) expectations() []reflog.Update {
-	if m == nil || !m.Source.Exists() {
+// followSource is mergeSource.follow. m may be nil.
+func (m *mergeDraft) followSource(ctx context.Context, r *Repo, view repo.View, chunks chunk.Getter) error {
+	if m == nil {
 		return nil
 	}
-	return []reflog.Update{{Name: m.Source.Name, Expect: m.Source.State, Target: m.Source.Target}}
-}
-
-// checkSource fails if the proposal would. m may be nil.
-func (m *mergeDraft) checkSource(view repo.View) error {
-	if m == nil || !m.Source.Exists() {
-		return nil
-	}
-	found, err := view.Ref(m.Source.Ref)
-	if err == nil && found != m.Source.State {
-		return &reflog.ConflictError{Ref: m.Source.Ref, Expected: m.Source.State, Found: found}
-	}
-	return err
+	return m.Source.follow(ctx, r, view, chunks)
 }
 
 // commitMerge writes the commit of a merge's draft that has been replayed on head.

@@ -8,8 +8,9 @@ import (
 )
 
 // Merges of one source into one branch would each work out nearly the same. All but one would lose, and run again while
-// they hold the branch's turn. So a voter runs one at a time, and those that have waited read anew. Like the branches'
-// queues, this is only for speed. journal/one-merge-at-a-time.md has the figures.
+// they hold the branch's turn. Merges in opposite directions would cross, and leave the next one two bases to join. So a
+// voter runs one at a time for two branches, and those that have waited read anew. Like the branches' queues, this is only
+// for speed. journal/one-merge-at-a-time.md has the figures.
 
 // errReadAgain says that a change has waited for another, and must be decided on a newer view.
 var errReadAgain = errors.New("the change has waited for another")
@@ -26,8 +27,8 @@ func (g *mergeGate) enter(ctx context.Context, t *Tx, into, from reflog.LiveRef)
 	if g.queue != nil || !from.Exists() || len(t.turns) > 0 {
 		return nil
 	}
-	// No ref has a space in its name.
-	g.queue = t.repo.merges.join(reflog.Ref{Database: into.Database, Name: into.Name + " " + from.Name})
+	pair := min(into.Name, from.Name) + " " + max(into.Name, from.Name) // no ref has a space in its name
+	g.queue = t.repo.merges.join(reflog.Ref{Database: into.Database, Name: pair})
 	if g.isPast = g.queue.tryTake(); g.isPast {
 		return nil
 	}

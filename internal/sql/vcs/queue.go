@@ -231,7 +231,7 @@ func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error
 	if err != nil {
 		return nil, err
 	}
-	if err := d.Merge.checkSource(view); err != nil {
+	if err := d.Merge.followSource(ctx, r, view, d.chunks); err != nil {
 		return nil, err
 	}
 	q.forgetApplied(view)

@@ -197,6 +197,9 @@ func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Gett
 	}
 	latest := n.latest.Load()
 	entry, err := reflog.Next(latest.head, latest, p, time.Now().Add(n.faults.Load().Skew))
+	if err == nil {
+		err = p.CheckReach(ctx, latest, n.format, n)
+	}
 	if err != nil {
 		return 0, err
 	}
