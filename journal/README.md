@@ -145,6 +145,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [rows-without-the-parser](rows-without-the-parser.md): a first scanner for listed rows
 - [recipes-for-writes](recipes-for-writes.md): planning a write from its first row, once for each shape
 - [landmarks](landmarks.md): how a merge leaps over the commits that it need not read
+- [long-histories](long-histories.md): how the log and blame pass over most commits
 - [more-work-in-the-queue](more-work-in-the-queue.md): merges, second runs and changesets in a branch's queue
 - [merging-a-moving-source](merging-a-moving-source.md): a merge takes its source as it read it
 - [one-merge-at-a-time](one-merge-at-a-time.md): a first step against the cliff in lag at high rates

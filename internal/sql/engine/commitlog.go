@@ -100,9 +100,12 @@ func (c *call) log() (*computedTable, error) {
 		}
 	}
 	const refsColumn = 7
-	list := func(ctx *sql.Context, _ conditions, emit emitter) error {
+	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		history := c.session.tx.History()
-		entries := commit.LogExcept(ctx, history, heads, excluded)
+		if len(*tables) > 0 || *minParents > 0 { // the newest commits may not be listed
+			where.top = top{}
+		}
+		entries := logFor(ctx, where, heads, excluded)
 		if len(*tables) > 0 {
 			reads := func(ctx context.Context, entry *commit.Commit) error {
 				_, err := touches(ctx, c.session.tx.Tx, entry, *tables)
@@ -213,12 +216,12 @@ func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]s
 
 // touches reports whether a commit differs from any of its parents in one of the tables.
 func touches(ctx context.Context, tx *vcs.Tx, c *commit.Commit, tables []string) (bool, error) {
-	for _, addr := range c.Parents {
-		parent, err := commit.Load(ctx, tx.History().Chunks, addr)
-		if err != nil {
-			return false, err
-		}
-		for changed, err := range table.ChangedTables(ctx, tx.Committed(), parent.Root, c.Root) {
+	steps, err := stepsTo(ctx, tx, c)
+	if err != nil {
+		return false, err
+	}
+	for _, at := range steps {
+		for changed, err := range table.ChangedTables(ctx, tx.Committed(), at.from.Root, c.Root) {
 			isChanged := func(name string) bool { return strings.EqualFold(name, changed) }
 			if err != nil || slices.ContainsFunc(tables, isChanged) {
 				return err == nil, err

@@ -36,6 +36,15 @@ func (t *computedTable) called(database, name string) *computedTable {
 	return t
 }
 
+func (t *computedTable) told(where conditions) sql.Table {
+	if t.where.areKnown() {
+		return nil
+	}
+	told := *t
+	told.where = where
+	return &told
+}
+
 func (t *computedTable) Name() string                   { return t.name }
 func (t *computedTable) String() string                 { return t.name }
 func (t *computedTable) Schema(*sql.Context) sql.Schema { return t.schema }

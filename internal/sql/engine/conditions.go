@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	builtin "github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -22,17 +23,29 @@ var conditionsExtension = hook.Correction{Name: "conditions", Plan: hook.OverPla
 type conditions struct {
 	table sql.TableId
 	terms []sql.Expression
+	// top is set only if there are no terms.
+	top top
+}
+
+func (c conditions) areKnown() bool { return c.terms != nil || c.top.by != nil }
+
+// conditionalTable can save work if it knows the conditions.
+type conditionalTable interface {
+	// told returns a copy that knows them, or nil if the table has been told before.
+	told(conditions) sql.Table
 }
 
 // tellConditions gives each computed table the filter above it. The filter stays. Only comparisons that no NULL passes
 // are ever used, so this is right below an outer join too.
 func tellConditions(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	tell := func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		filter, isFilter := node.(*plan.Filter)
-		if !isFilter {
-			return node, transform.SameTree, nil
+		switch node := node.(type) {
+		case *plan.Filter:
+			return conditions{terms: []sql.Expression{node.Expression}}.tellChildren(ctx, node)
+		case *plan.Limit:
+			return tellTop(ctx, node)
 		}
-		return conditions{terms: []sql.Expression{filter.Expression}}.tellChildren(ctx, filter)
+		return node, transform.SameTree, nil
 	}
 	return transform.NodeWithOpaque(ctx, root, tell)
 }
@@ -41,14 +54,23 @@ func (c conditions) tell(ctx *sql.Context, node sql.Node) (sql.Node, transform.T
 	switch node := node.(type) {
 	case *plan.JoinNode:
 		return c.tellChildren(ctx, node)
+	case *plan.Project, *plan.Offset, *plan.Sort:
+		if c.top.by != nil {
+			return c.tellChildren(ctx, node)
+		}
 	case *plan.TableAlias:
 		c.table = node.Id()
 		return c.tellChildren(ctx, node)
 	case *plan.ResolvedTable:
-		if t, computed := node.Table.(*computedTable); computed && t.where.terms == nil {
-			told := *t
-			told.where = conditions{cmp.Or(c.table, node.Id()), expression.SplitConjunction(ctx, c.terms[0])}
-			replaced, err := node.WithTable(ctx, &told)
+		t, heeds := node.Table.(conditionalTable)
+		if !heeds {
+			break
+		}
+		if c.table = cmp.Or(c.table, node.Id()); c.terms != nil {
+			c.terms = expression.SplitConjunction(ctx, c.terms[0])
+		}
+		if told := t.told(c); told != nil {
+			replaced, err := node.WithTable(ctx, told)
 			return replaced, transform.NewTree, err
 		}
 	}
@@ -81,7 +103,7 @@ func (c conditions) isColumn(e sql.Expression, names []string) bool {
 func constant(ctx *sql.Context, e sql.Expression) *expression.Literal {
 	varies := transform.InspectExpr(ctx, e, func(_ *sql.Context, part sql.Expression) bool {
 		switch part := part.(type) {
-		case *expression.Literal, *expression.UserVar:
+		case *expression.Literal, *expression.UserVar, *builtin.Database:
 			return false
 		case *function:
 			return !part.steady

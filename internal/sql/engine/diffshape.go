@@ -44,6 +44,9 @@ func keyLimits(ctx *sql.Context, where conditions, of table.Columns, prefixes ..
 func (s diffShape) emitRows(ctx *sql.Context, at step, diff *table.Diff, limits []table.KeyLimits, emit emitter) error {
 	before, after := diff.From.Columns(ctx).Into(s.from.Schema), diff.To.Columns(ctx).Into(s.to.Schema)
 	fromCommit := sql.Row{at.fromName, onSessionClock(ctx, at.from.Committer.Time)}
+	if at.from.Addr.IsZero() {
+		fromCommit = sql.Row{nil, nil}
+	}
 	toCommit := sql.Row{at.toName, onSessionClock(ctx, at.to.Committer.Time)}
 	for change, err := range diff.Changes(ctx, limits) {
 		if err != nil {

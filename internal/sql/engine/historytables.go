@@ -130,23 +130,56 @@ func (p past) eachCommit(
 	return nil
 }
 
+// stepsTo has one for each parent. A first commit, which has tables if it is a publication, comes from an empty database
+// without a name.
+func stepsTo(ctx context.Context, tx *vcs.Tx, c *commit.Commit) (steps []step, _ error) {
+	if len(c.Parents) == 0 {
+		return []step{{from: new(commit.Commit), to: c, toName: c.Addr.String()}}, nil
+	}
+	parents, err := commit.LoadParents(ctx, tx.History().Chunks, c)
+	if err != nil {
+		return nil, err
+	}
+	for _, parent := range parents {
+		steps = append(steps, step{parent, c, parent.Addr.String(), c.Addr.String()})
+	}
+	return steps, nil
+}
+
+// writers is owners without most of the commits that leave the table's rows within the limits as they were.
+// It ends at once when more, which may be nil, turns false.
+func (p past) writers(ctx *sql.Context, limits []table.KeyLimits, more func() bool) iter.Seq2[*commit.Commit, error] {
+	return func(yield func(*commit.Commit, error) bool) {
+		present, err := p.diff(ctx, chunk.Addr{}, p.head.Commit.Root)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		sieve := commit.NewSieve(p.tx.History(), present.Digest(ctx, limits))
+		for c, err := range p.tx.AsOwned(ctx, sieve.Log(ctx, p.head.Commit)) {
+			if more != nil && !more() || (err != nil || !sieve.IsIdle(ctx, c)) && !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
 // eachStep is eachCommit for the steps to each commit from each of its parents.
-func (p past) eachStep(ctx *sql.Context, hashes []string, peek, visit func(*sql.Context, step) error) error {
+func (p past) eachStep(
+	ctx *sql.Context, commits iter.Seq2[*commit.Commit, error], peek, visit func(*sql.Context, step) error,
+) error {
 	fromParents := func(do func(*sql.Context, step) error) func(*sql.Context, *commit.Commit) error {
 		return func(ctx *sql.Context, c *commit.Commit) error {
-			for _, addr := range c.Parents {
-				parent, err := commit.Load(ctx, p.tx.History().Chunks, addr)
-				if err == nil {
-					err = do(ctx, step{parent, c, addr.String(), c.Addr.String()})
-				}
-				if err != nil {
+			steps, err := stepsTo(ctx, p.tx, c)
+			for _, at := range steps {
+				if err := do(ctx, at); err != nil {
 					return err
 				}
 			}
-			return nil
+			return err
 		}
 	}
-	return p.eachCommit(ctx, p.owners(ctx, hashes), fromParents(peek), fromParents(visit))
+	return p.eachCommit(ctx, commits, fromParents(peek), fromParents(visit))
 }
 
 // peek reads the first rows of the table that differ between two root values.
@@ -173,7 +206,7 @@ func (p past) changedTables() *computedTable {
 	emitTo := func(emit emitter) func(*sql.Context, step) error {
 		return func(ctx *sql.Context, at step) error {
 			c := at.to
-			if at.from.Addr != c.Parents[0] {
+			if len(c.Parents) > 1 && at.from.Addr != c.Parents[0] {
 				return nil
 			}
 			return at.emitTables(ctx, "", func(ctx *sql.Context, diff *table.Diff) (sql.Row, error) {
@@ -190,7 +223,7 @@ func (p past) changedTables() *computedTable {
 	}
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		discard := func(sql.Row) error { return nil }
-		return p.eachStep(ctx, where.texts(ctx, "commit_hash"), emitTo(discard), emitTo(emit))
+		return p.eachStep(ctx, p.owners(ctx, where.texts(ctx, "commit_hash")), emitTo(discard), emitTo(emit))
 	}
 	return &computedTable{schema: schema, rows: emitting(list)}
 }
@@ -200,8 +233,11 @@ func (p past) diffs() (*computedTable, error) {
 	shape := diffShape{p.columns, p.columns}
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		limits, parents := shape.limits(ctx, where), where.texts(ctx, "from_commit")
-		hashes := where.texts(ctx, "to_commit")
-		return p.eachStep(ctx, hashes, p.peekStep(limits), func(ctx *sql.Context, at step) error {
+		commits := p.writers(ctx, limits, nil)
+		if hashes := where.texts(ctx, "to_commit"); hashes != nil {
+			commits = p.owners(ctx, hashes)
+		}
+		return p.eachStep(ctx, commits, p.peekStep(limits), func(ctx *sql.Context, at step) error {
 			if parents != nil && !slices.Contains(parents, at.fromName) {
 				return nil
 			}
@@ -320,7 +356,8 @@ func (p past) blame() (*computedTable, error) {
 		if err != nil {
 			return err
 		}
-		err = p.eachStep(ctx, nil, p.peekStep(limits), func(ctx *sql.Context, at step) error {
+		writers := p.writers(ctx, limits, func() bool { return len(unexplained) > 0 })
+		err = p.eachStep(ctx, writers, p.peekStep(limits), func(ctx *sql.Context, at step) error {
 			if len(unexplained) == 0 {
 				return io.EOF
 			}

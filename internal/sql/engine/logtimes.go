@@ -13,6 +13,15 @@ func onSessionClock(ctx *sql.Context, instant time.Time) time.Time {
 	return calendar.Wall(instant, calendar.ViewOf(ctx).Zone())
 }
 
+// overlapOnSessionClock gives for an instant in a repeated hour the length of that hour, and otherwise zero.
+func overlapOnSessionClock(ctx *sql.Context) func(time.Time) time.Duration {
+	zone := calendar.ViewOf(ctx).Zone()
+	return func(instant time.Time) time.Duration {
+		first, last := calendar.Instants(calendar.Wall(instant, zone), zone)
+		return last.Sub(first)
+	}
+}
+
 // inSessionZone is for rows whose times are all instants.
 func inSessionZone(ctx *sql.Context, all rows) rows {
 	return func(yield func(sql.Row, error) bool) {

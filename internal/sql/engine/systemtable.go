@@ -23,6 +23,7 @@ type systemTable struct {
 	checkout *vcs.Checkout
 	// columns are those that the query uses, or nil for all.
 	columns []string
+	where   conditions
 }
 
 var _ interface {
@@ -38,6 +39,15 @@ func (t *systemTable) bind(database string, checkout *vcs.Checkout) *systemTable
 		column.Source, column.DatabaseSource = t.name, database
 	}
 	return t
+}
+
+func (t *systemTable) told(where conditions) sql.Table {
+	if t.where.areKnown() {
+		return nil
+	}
+	told := *t
+	told.where = where
+	return &told
 }
 
 func (t *systemTable) Name() string               { return t.name }
@@ -126,7 +136,7 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 	if err != nil {
 		return nil, err
 	}
-	s := scan{ctx: ctx, view: view, checkout: t.checkout, reverse: r.reverse, columns: t.columns}
+	s := scan{ctx: ctx, view: view, checkout: t.checkout, reverse: r.reverse, columns: t.columns, where: t.where}
 	// The keys that the range touches but leaves out.
 	var excluded []any
 	switch lower := r.LowerBound.(type) {

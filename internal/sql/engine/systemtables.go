@@ -36,6 +36,7 @@ type scan struct {
 	reverse   bool
 	// columns are those that are wanted, or nil for all. A row may end after the last of them.
 	columns []string
+	where   conditions
 }
 
 func isSystemTable(name string) bool { return findSystemTable(name) != nil }
@@ -187,7 +188,7 @@ func (s scan) commits() rows {
 	if err := sessionOf(s.ctx).tx.WatchSource(s.checkout.Revision); err != nil {
 		return failure(err)
 	}
-	log := commit.Log(s.ctx, s.view, s.checkout.Commit)
+	log := logFor(s.ctx, s.where, []*commit.Commit{s.checkout.Commit}, nil)
 	return rowFor(log, func(c *commit.Commit) (sql.Row, error) { return logRow(c), nil })
 }
 

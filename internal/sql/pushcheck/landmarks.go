@@ -39,7 +39,8 @@ func (p push) checkLandmarks(ctx context.Context, target chunk.Addr, checked map
 		checked[c.Addr] = true
 		hides, err := vcs.HidesTraces(ctx, p.store, c)
 		if hides && err == nil {
-			err = fmt.Errorf("%w: commit %s would hide a change of tables or columns from later merges", reflog.ErrInvalid, c.Addr)
+			err = fmt.Errorf("%w: commit %s would hide a change of tables or columns from later merges, or a date from the log",
+				reflog.ErrInvalid, c.Addr)
 		}
 		return true, err
 	})

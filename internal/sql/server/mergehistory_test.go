@@ -186,6 +186,9 @@ func TestAPushedCommitCannotHideADropFromMerges(t *testing.T) {
 	assert.ErrorContains(t, push(dropping, beyond), "would hide")
 	assert.ErrorContains(t, push(later, beyond), "would hide")
 	assert.NoError(t, push(later, later.Landmark))
+	backdated := *later
+	backdated.Latest = later.Latest.AddDate(-1, 0, 0)
+	assert.ErrorContains(t, push(&backdated, later.Landmark), "would hide")
 	assert.NoError(t, push(f.edit("ALTER TABLE prices RENAME COLUMN note TO memo"), beyond), "as an earlier release wrote it")
 }
 

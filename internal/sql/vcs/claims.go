@@ -9,8 +9,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// HidesTraces reports whether a commit from elsewhere would have merges leap over itself, or over an ancestor, though they
-// must read that one.
+// HidesTraces reports whether a commit from elsewhere would have merges or the log leap over itself, or over an ancestor,
+// though they must read that one.
 func HidesTraces(ctx context.Context, store table.Store, c *commit.Commit) (bool, error) {
 	if c.Landmark.Addr.IsZero() && c.Landmark.Height == 0 {
 		return false, nil

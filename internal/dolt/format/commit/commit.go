@@ -87,6 +87,9 @@ func write(
 		c.Landmark, c.Mark = serial.Landmark{}, meta.Mark
 	}
 	c.Height, c.Author, c.Committer, c.Message = 1, asStored(meta.Author), asStored(meta.Committer), meta.Message
+	if c.Landmark != (serial.Landmark{}) {
+		c.Latest = latestOver(c.Committer.Time, parents)
+	}
 	for _, parent := range parents {
 		c.Parents, c.Height = append(c.Parents, parent.Addr), max(c.Height, parent.Height+1)
 	}

@@ -65,8 +65,12 @@ func (c *Commit) NearestLandmark(ctx context.Context, source tree.Source) (*Comm
 	return Load(ctx, source.Chunks, named.Addr)
 }
 
-// CoversLandmarks reports whether a routine commit names an ancestor that is or reaches the landmarks of its parents.
+// CoversLandmarks reports whether a routine commit names an ancestor that is or reaches the landmarks of its parents,
+// and states no Latest but the true one.
 func (c *Commit) CoversLandmarks(ctx context.Context, source tree.Source, parents []*Commit) (bool, error) {
+	if !c.Latest.IsZero() && !c.Latest.Equal(latestOver(c.Committer.Time, parents)) {
+		return false, nil
+	}
 	if len(parents) == 1 && parents[0].Landmark == c.Landmark {
 		return true, nil
 	}
@@ -81,7 +85,8 @@ func (c *Commit) IsForeign() bool {
 
 // Landmarks is LogExcept without the routine commits, which cost nothing.
 func Landmarks(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
-	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c.NearestLandmark(ctx, source) })
+	leap := func(c *Commit) (*Commit, error) { return c.NearestLandmark(ctx, source) }
+	return walk(ctx, source, heads, excluded, leap, &parentLoader{source: source})
 }
 
 func byHeight(a, b *Commit) int { return cmp.Compare(a.Height, b.Height) }

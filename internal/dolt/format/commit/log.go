@@ -21,19 +21,26 @@ func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*
 
 // LogExcept is Log without the excluded commits and their ancestors. It costs what it yields, however long the rest is.
 func LogExcept(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
-	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c, nil })
+	return walk(ctx, source, heads, excluded, stay, &parentLoader{source: source})
+}
+
+func stay(c *Commit) (*Commit, error) { return c, nil }
+
+// loader gives a walk a parent of child. The walk will also go on from the commits in others.
+type loader interface {
+	load(ctx context.Context, child *Commit, addr chunk.Addr, others frontier) (*Commit, error)
 }
 
 // walk is LogExcept. If leap gives another commit for one that it meets, it goes on from there instead.
 func walk(
 	ctx context.Context, source tree.Source, heads, excluded []*Commit, leap func(*Commit) (*Commit, error),
+	parents loader,
 ) iter.Seq2[*Commit, error] {
 	return func(yield func(*Commit, error) bool) {
 		var waiting frontier
 		for _, head := range heads {
 			waiting = waiting.with(head)
 		}
-		parents := parentLoader{source: source}
 		for len(waiting) > 0 {
 			c := waiting[len(waiting)-1]
 			waiting = waiting[:len(waiting)-1]
@@ -63,6 +70,25 @@ func walk(
 					return
 				}
 				waiting = waiting.with(parent)
+			}
+		}
+	}
+}
+
+// InLogOrder sorts a few commits as Log would yield them.
+func InLogOrder(commits iter.Seq2[*Commit, error]) iter.Seq2[*Commit, error] {
+	return func(yield func(*Commit, error) bool) {
+		var sorted frontier
+		for c, err := range commits {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			sorted = sorted.with(c)
+		}
+		for _, c := range slices.Backward(sorted) {
+			if !yield(c, nil) {
+				return
 			}
 		}
 	}

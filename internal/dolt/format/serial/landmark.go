@@ -3,6 +3,8 @@ package serial
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -12,7 +14,9 @@ import (
 // It is no field, since Dolt refuses a message with one that it does not know. It follows the address of the root value,
 // with which Dolt ends the message. No offset leads there, so Dolt copies these bytes and never reads them:
 //
-//	height(8) address(20) tag(4)
+//	latest(8) height(8) address(20) tag(4)
+//
+// The first is the commit's Latest, and only datedTag has it.
 type Landmark struct {
 	Height uint64
 	Addr   chunk.Addr
@@ -32,42 +36,54 @@ const (
 
 const (
 	mergeTag = "RCM1"
-	// landmarkTag must change if more kinds of commit come to count as landmarks, so that the old ones are not heeded,
+	// These tags must change if more kinds of commit come to count as landmarks, so that the old ones are not heeded,
 	// unless a merge can tell when to look among those, as it can for a renamed column.
 	landmarkTag  = "RCL1"
 	landmarkSize = 8 + chunk.AddrSize + len(landmarkTag)
+	datedTag     = "RCL2"
+	datedSize    = 8 + landmarkSize
 )
 
 // landmark is the first thing to be built, and so the last in the message.
-func (b builder) landmark(l Landmark, mark Mark) {
-	tag := landmarkTag
-	if l == (Landmark{}) && mark == Unmarked {
+func (b builder) landmark(l Landmark, mark Mark, latest time.Time) {
+	data, tag := make([]byte, 0, datedSize), landmarkTag
+	switch {
+	case l == (Landmark{}) && mark == Unmarked:
 		return
-	} else if mark == OwnMerge {
+	case mark == OwnMerge:
 		tag = mergeTag
+	case l != (Landmark{}) && !latest.IsZero():
+		data, tag = binary.LittleEndian.AppendUint64(data, uint64(latest.UnixMilli())), datedTag
 	}
-	data := binary.LittleEndian.AppendUint64(make([]byte, 0, landmarkSize), l.Height)
+	data = binary.LittleEndian.AppendUint64(data, l.Height)
 	data = append(append(data, l.Addr[:]...), tag...)
-	b.Prep(1, landmarkSize)
-	for i := landmarkSize - 1; i >= 0; i-- {
-		b.PlaceByte(data[i])
+	b.Prep(1, len(data))
+	for _, value := range slices.Backward(data) {
+		b.PlaceByte(value)
 	}
 }
 
 // landmark reads what follows the address in a slot.
-func (r *reader) landmark(o object, slot int) (l Landmark, mark Mark) {
+func (r *reader) landmark(o object, slot int) (l Landmark, mark Mark, latest time.Time) {
 	pos, present := o.field(slot)
-	if !present || r.follow(pos)+4+chunk.AddrSize != len(r.buf)-landmarkSize {
-		return l, Unmarked
+	if !present {
+		return l, Unmarked, latest
 	}
-	data := r.span(len(r.buf)-landmarkSize, landmarkSize)
-	if bytes.HasSuffix(data, []byte(mergeTag)) {
-		return l, OwnMerge
-	} else if !bytes.HasSuffix(data, []byte(landmarkTag)) {
-		return l, Unmarked
+	size := len(r.buf) - (r.follow(pos) + 4 + chunk.AddrSize)
+	if size != landmarkSize && size != datedSize {
+		return l, Unmarked, latest
+	}
+	data := r.span(len(r.buf)-size, size)
+	switch {
+	case size == landmarkSize && bytes.HasSuffix(data, []byte(mergeTag)):
+		return l, OwnMerge, latest
+	case size == datedSize && bytes.HasSuffix(data, []byte(datedTag)):
+		data, latest = data[8:], time.UnixMilli(int64(binary.LittleEndian.Uint64(data))).UTC()
+	case size != landmarkSize || !bytes.HasSuffix(data, []byte(landmarkTag)):
+		return l, Unmarked, latest
 	}
 	if l = (Landmark{Height: binary.LittleEndian.Uint64(data), Addr: chunk.Addr(data[8:])}); l == (Landmark{}) {
-		mark = Own
+		return l, Own, time.Time{}
 	}
-	return l, mark
+	return l, Unmarked, latest
 }

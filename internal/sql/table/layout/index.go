@@ -54,6 +54,9 @@ type Index struct {
 	doubt         *tree.Doubt
 }
 
+// MayBeMisordered reports whether a Dolt may have stored the index in another order than ours.
+func (ix *Index) MayBeMisordered() bool { return ix.doubt != nil }
+
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
 func (ix *Index) IsOrdered() bool {
 	return ix.Searchable && !ix.HasPrefix && !ix.Spatial && !ix.HasJSONText && ix.Directions == nil

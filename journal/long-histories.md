@@ -20,6 +20,13 @@ Dates need not follow history: a user can give any, and clocks differ. So the fi
 
 The walk keeps the ten latest dates that it has met, and leaps to the landmark from any commit whose bound is below them. The engine still sorts what it gets.
 
+The engine sorts by the session's clock, which may be set back. 81774e5b went by UTC, and so could miss the commits of 02:50 in summer time
+behind those of 02:10 in winter time. If the tenth date lies in a repeated hour, a bound must now be below it by that hour's length too.
+The first test of this passed without the cure: `--date` sets only the author's time, so its commits were all of the same moment.
+
+The bound is stored before the landmark, under the tag `RCL2`. Commits that end in `RCL1` or `RCM1` are read as before, and are still written
+where there is no bound. An earlier release takes `RCL2` for a commit of Dolt's, so its merges read more and trust less. A push is refused if a bound is false.
+
 ## Blame
 
 A row may change and change back, so equal rows in two commits prove nothing about those between, and a bisection would be wrong. Filters of changed keys in
@@ -27,10 +34,24 @@ commits fill up over long spans. An index from rows to commits would answer at o
 
 So every commit is still visited, more cheaply. A *sieve* takes their addresses from the head's closure, and reads batches of them on idle cores. For each it hashes
 the entries within the query's range of keys, past the caches of tables. Only a commit that differs in that from a parent gets a diff. The two changes were not timed apart.
+Versions with different schemas never count as equal, since only [the lineage](which-column-is-which.md) can pair their columns.
 
 ## What it gave
 
-Milliseconds at db34dfc and now. They are rough: single runs on two cores of a busy machine. Each commit updates one of 64,000 rows.
+Milliseconds at e9cc2ec0 and with this change alone, in three alternating runs on two cores of a busy machine. Each figure is the median of three
+queries on one primary, after 10,000 commits that each update one of 64,000 rows.
+
+| | Before | After |
+|---|--:|--:|
+| One old hash | 85, 89, 90 | 2.8, 2.1, 1.9 |
+| The newest ten by date | 83, 85, 84 | 3.1, 2.1, 1.7 |
+| Blame of an old row | 356, 267, 268 | 208, 159, 179 |
+| `dolt_diff_T` of that row | 205, 237, 262 | 188, 169, 164 |
+| `dolt_diff_T` of a quiet table | 246, 240, 154 | 77, 69, 73 |
+| All of `dolt_diff_T`, where the sieve can skip nothing | 500, 484, 524 | **555, 617, 542** |
+| One of those commits (the mean) | 3.5, 2.1, 2.1 | 3.0, 2.1, 2.3 |
+
+The rest of this page has the figures of 81774e5b. These are milliseconds at db34dfc and there. They are rough: single runs on two cores of a busy machine. Each commit updates one of 64,000 rows.
 
 | Commits | 1,000 | 10,000 | 100,000 |
 |---|--:|--:|--:|
@@ -70,4 +91,4 @@ That is 32 µs of CPU a commit, so even all 32 cores would only just reach 1 s. 
 - Blame is still linear, and misses the aim of 1 s at a million commits. Only the index would meet that on a few cores.
 - The newest by date reads every commit of Dolt and of earlier releases, and ours that follow the latter without a landmark between. One date far in the future
   does the same to the commits after it, until the next landmark.
-- A pushed commit can state a false bound, as it can a false landmark.
+- A mirror takes the bounds of its source unchecked.
