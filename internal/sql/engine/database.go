@@ -36,7 +36,7 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	if name != s.GetCurrentDatabase() {
 		if err := s.checkDatabase(ctx, name); err != nil {
 			// The table of routines opens each listed database by name, even one whose default branch is out of reach.
-			if listed := (described{database{name}, true}); s.current.mayList &&
+			if listed := (described{database{name}, true, nil}); s.current.mayList &&
 				listed.unlessBranchless(ctx, err) == nil {
 				return listed, nil
 			}
@@ -65,6 +65,10 @@ func (provider) HasDatabase(ctx *sql.Context, name string) bool {
 
 // AllDatabases lists no revision but the current one.
 func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
+	return p.someDatabases(ctx, nil, nil)
+}
+
+func (p provider) someDatabases(ctx *sql.Context, databases, tables nameFilter) []sql.Database {
 	s := sessionOf(ctx)
 	// The planner asks for every table of every query, only to look for stored procedures, which it never runs.
 	if !s.current.mayList {
@@ -77,14 +81,15 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	}
 	names, err := view.Databases()
 	s.current.failLater(err)
-	names = s.withoutStaleMirrors(ctx, names)
-	s.current.failLater(s.prefetchDatabases(ctx, names))
+	names = s.withoutStaleMirrors(ctx, databases.among(names))
+	s.current.failLater(s.prefetchDatabases(ctx, names, tables))
 	var all []sql.Database
 	for _, name := range names {
-		all = append(all, described{database{name}, true})
+		all = append(all, described{database{name}, true, tables})
 	}
-	if current := s.GetCurrentDatabase(); strings.Contains(current, "/") && p.HasDatabase(ctx, current) {
-		all = append(all, described{database{current}, true})
+	current := s.GetCurrentDatabase()
+	if strings.Contains(current, "/") && databases.allows(current) && p.HasDatabase(ctx, current) {
+		all = append(all, described{database{current}, true, tables})
 	}
 	return all
 }
@@ -126,9 +131,17 @@ func (provider) DropDatabase(ctx *sql.Context, name string) error {
 // informationSchema notes that a statement is about the databases themselves.
 type informationSchema struct{ sql.Database }
 
-// GetTableInsensitive makes the table anew, since the planner keeps one session's findings in it.
 func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
 	sessionOf(ctx).current.mayList = true
+	t, found, err := newInformationTable(ctx, name)
+	if listed, ok := t.(listedTable); ok && listsTables(name) {
+		t = &listing{listedTable: listed}
+	}
+	return t, found, err
+}
+
+// newInformationTable makes the table anew, since the planner keeps one session's findings in it.
+func newInformationTable(ctx *sql.Context, name string) (sql.Table, bool, error) {
 	t, found, err := information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
 	if listing, ok := t.(*information_schema.InformationSchemaTable); ok && isAboutUsers(listing.Name()) {
 		listing.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil }

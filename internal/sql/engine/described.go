@@ -20,6 +20,8 @@ type described struct {
 	database
 	// amongAll says that the statement goes through all databases, so that one bad table must not end it.
 	amongAll bool
+	// tables picks those that are listed, views included.
+	tables nameFilter
 }
 
 var _ interface {
@@ -63,6 +65,11 @@ func (d described) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table
 		return unreadable, true, nil
 	}
 	return d.table(ctx, checkout, name)
+}
+
+func (d described) AllViews(ctx *sql.Context) ([]sql.ViewDefinition, error) {
+	views, err := d.database.AllViews(ctx)
+	return slices.DeleteFunc(views, func(view sql.ViewDefinition) bool { return !d.tables.allows(view.Name) }), err
 }
 
 func (d described) GetTriggers(ctx *sql.Context) (triggers []sql.TriggerDefinition, err error) {

@@ -16,7 +16,7 @@ import (
 // when it asks for the list.
 
 // prefetchDatabases brings the definitions in some databases to this node, once for a statement.
-func (s *Session) prefetchDatabases(ctx *sql.Context, names []string) error {
+func (s *Session) prefetchDatabases(ctx *sql.Context, names []string, tables nameFilter) error {
 	if s.current.prefetchedDatabases || s.current.listsOnlyNames() {
 		return nil
 	}
@@ -33,7 +33,7 @@ func (s *Session) prefetchDatabases(ctx *sql.Context, names []string) error {
 		}
 		_, viewsErr := checkout.Root.AllViews(ctx)
 		_, proceduresErr := checkout.Root.Procedures(ctx)
-		return errors.Join(viewsErr, proceduresErr, prefetchTables(ctx, chunks, checkout.Root))
+		return errors.Join(viewsErr, proceduresErr, prefetchTables(ctx, chunks, checkout.Root, tables))
 	})
 }
 
@@ -41,15 +41,15 @@ func (s *Session) prefetchDatabases(ctx *sql.Context, names []string) error {
 func (d described) GetTableNames(ctx *sql.Context) ([]string, error) {
 	s := sessionOf(ctx)
 	names, err := d.database.GetTableNames(ctx)
-	if err != nil || len(names) == 0 || s.current.listsOnlyNames() {
+	if names = d.tables.among(names); err != nil || len(names) == 0 || s.current.listsOnlyNames() {
 		return names, err
 	}
 	return names, d.withRoot(ctx, func(root *table.Root) error {
-		return prefetchTables(ctx, s.tx.History().Chunks, root)
+		return prefetchTables(ctx, s.tx.History().Chunks, root, d.tables)
 	})
 }
 
-func prefetchTables(ctx *sql.Context, chunks chunk.Getter, root *table.Root) error {
+func prefetchTables(ctx *sql.Context, chunks chunk.Getter, root *table.Root, tables nameFilter) error {
 	if _, remote := chunks.(chunk.Remote); !remote {
 		return nil
 	}
@@ -57,7 +57,7 @@ func prefetchTables(ctx *sql.Context, chunks chunk.Getter, root *table.Root) err
 	if err != nil {
 		return err
 	}
-	return prefetchAll(ctx, chunks, names, func(ctx *sql.Context, name string) error {
+	return prefetchAll(ctx, chunks, tables.among(names), func(ctx *sql.Context, name string) error {
 		t, found, err := root.Table(ctx, "", name)
 		if found {
 			_, err = t.GetDeclaredForeignKeys(ctx)

@@ -25,3 +25,17 @@ Milliseconds for one table, at db34dfc and now. They are rough: single runs on t
 | `KEY_COLUMN_USAGE` | 2.9, 1.2 | 3.6, 1.9 | 36, 1.7 |
 
 What still grows is the list of names. `LIKE`, a join's condition, and a condition outside a derived table save nothing.
+
+Milliseconds at e9cc2ec0 and now, beside 2,000 tables, in three alternating runs on two busy cores. Each is a median of five queries, and the last row's of three.
+
+| | Before | After |
+|---|--:|--:|
+| One table's `COLUMNS` | 1,298, 1,086, 849 | 4.8, 4.4, 4.6 |
+| `TABLES` | 324, 182, 275 | 3.0, 3.0, 1.7 |
+| `STATISTICS` | 255, 270, 206 | 2.9, 2.5, 1.5 |
+| `KEY_COLUMN_USAGE` | 338, 274, 194 | 2.7, 2.1, 2.1 |
+| All of `COLUMNS` | 1,200, 903, 691 | **1,835, 1,228, 997** |
+
+**Cost.** Listing all columns takes about 1.4 times as long. That was not profiled.
+
+**Test.** `TestAListingReadsOnlyTheTablesThatItIsAskedFor` in `internal/sql/server`.
