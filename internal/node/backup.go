@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
@@ -24,6 +25,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/sql/server"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 // Backup says what ServeBackup serves, and where.
@@ -42,6 +44,13 @@ func ServeBackup(ctx context.Context, opts Options, b Backup) error {
 	if err != nil {
 		return err
 	}
+	lock, err := disk.LockShared(filepath.Join(b.Dir, files.LockName))
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("%s is no backup: a node is using it; make one with `relaychain seed`", b.Dir)
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
 	st, err := openBackup(b.Dir, n.logger)
 	if err != nil {
 		return err
@@ -130,7 +139,7 @@ func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error
 		// Under its own ID the cluster would refuse to copy from here, as from itself.
 		dolt := remote.NewServer(remote.Options{
 			Node: frozen{st}, Users: n.users, Cluster: st.Cluster() + "-backup", Dir: filepath.Join(temp, "dolt"),
-			Logger: n.logger,
+			Usage: options.Usage, Logger: n.logger,
 		})
 		defer func() { _ = dolt.Close() }()
 		web := httpapi.NewServer(httpapi.Options{

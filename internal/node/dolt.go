@@ -37,7 +37,7 @@ const gapShownFor = time.Hour
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
 	i.dolt = remote.NewServer(remote.Options{
-		Node: bounded{i.replicator, i}, Users: i.users, Cluster: i.credentials.Cluster,
+		Node: bounded{i.replicator, i}, Users: i.users, Usage: &i.usage, Cluster: i.credentials.Cluster,
 		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger, CheckPush: pushcheck.WithLandmarks,
 	})
 	i.http.Divert(remote.Handles, i.dolt)

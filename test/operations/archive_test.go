@@ -135,6 +135,7 @@ func TestAClusterRestoredFromItsArchiveShowsWhatItsReplicasDid(t *testing.T) {
 	assert.Contains(t, exits(t, 0, "log", "--node", a.archive.HTTP, "--after", "0", "--rows", "--json"), "place 9")
 	a.refusesSeed(a.first, friday.time(), "does not go back")
 	a.refusesSeed(a.replica, fmt.Sprint(friday.position), "pruned")
+	assert.Contains(t, exits(t, 1, "serve", "--backup", a.archive.Data, "--config", a.archive.Config), "a node is using it")
 	a.refusesSeed(a.archive, "9999", "no position")
 	a.refusesSeed(a.archive, "2099-01-01T00:00:00Z", "future")
 	_, position := a.seedAt(saturday.time())

@@ -165,6 +165,24 @@ func (system) Lock(name string) (io.Closer, error) {
 	return lock{file}, nil
 }
 
+// LockShared fails while another process has the Lock of a file, and then keeps any from getting it. It writes nothing,
+// so a file that is absent, or that cannot be read, stays unlocked.
+func LockShared(name string) (io.Closer, error) {
+	file, err := os.Open(name) //nolint:gosec // the caller chooses its own directory
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return io.NopCloser(nil), nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); errors.Is(err, unix.EAGAIN) {
+		return nil, errors.Join(ErrLocked, file.Close())
+	}
+	return file, nil // no node runs on a filesystem that has no locks
+}
+
+// ErrLocked is LockShared's refusal.
+var ErrLocked = errors.New("another process has the lock")
+
 func (l lock) Close() error {
 	defer locked.Delete(l.file.Name())
 	return l.file.Close()

@@ -54,6 +54,9 @@ func (c *caller) checkLogin() error {
 	if c != nil && errors.Is(c.refusal, access.ErrBusy) {
 		return status.Error(codes.Unavailable, c.refusal.Error())
 	}
+	if c != nil && errors.Is(c.refusal, access.ErrLimit) {
+		return status.Error(codes.ResourceExhausted, c.refusal.Error())
+	}
 	if c == nil || c.rights == nil || c.rights().Role == access.None {
 		return status.Error(codes.Unauthenticated,
 			"wrong user or password: give Dolt --user NAME, and the password in DOLT_REMOTE_PASSWORD")

@@ -20,6 +20,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -159,4 +160,21 @@ func TestAFetchDoesNotOutlastANodesKnowledgeOfTheUsers(t *testing.T) {
 	w.cutOff.Store(false)
 	code, _ = member.send(http.MethodGet, url, nil)
 	require.Equal(t, http.StatusOK, code)
+}
+
+func TestADoltClientIsOneOfItsUsersConnections(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Connections.Store(1)
+	first, second := w.dial("limited", remotetest.Password), w.dial("limited", remotetest.Password)
+	stream, err := first.StreamDownloadLocations(first.ctx)
+	require.NoError(t, err)
+	require.NoError(t, first.rebase(), "its own further calls count as the same")
+	require.NoError(t, stream.Send(&remotesapi.AddrsRequest{Path: atlas, Addrs: [][]byte{first.root[:]}}))
+	located, err := stream.Recv()
+	require.NoError(t, err)
+	code, _ := first.send(http.MethodGet, located.Downloads[0].File.Url, nil)
+	require.Equal(t, http.StatusOK, code, "so do its downloads")
+	require.ErrorContains(t, second.rebase(), "has reached a limit: 1 connections")
+	require.NoError(t, stream.CloseSend())
+	require.Eventually(t, func() bool { return second.rebase() == nil }, time.Minute, time.Millisecond)
 }

@@ -6,6 +6,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,6 +35,8 @@ const tidyInterval = 10 * time.Second
 type Options struct {
 	Node  repo.Node
 	Users access.Authenticator
+	// Usage counts each client among its user's connections. It may be nil.
+	Usage *access.Usage
 	// Cluster is the cluster's ID, by which a mirror knows its own data.
 	Cluster string
 	// Dir is the server's own directory. It is made when a client first calls.
@@ -50,7 +53,7 @@ type Server struct {
 	remotesapi.UnimplementedChunkStoreServiceServer
 	opts Options
 	rpc  *grpc.Server
-	// refusing answers the calls of those whose login has failed.
+	// refusing answers the calls of those whose login has failed, or who are over their limit.
 	refusing *grpc.Server
 	data     *http.ServeMux
 
@@ -75,6 +78,7 @@ type Server struct {
 
 // NewServer returns a server that does no work until a client calls.
 func NewServer(opts Options) *Server {
+	opts.Usage = cmp.Or(opts.Usage, new(access.Usage))
 	s := &Server{
 		opts: opts, data: http.NewServeMux(), signer: newSigner(), rootStore: newRootStore(opts.Dir),
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
@@ -123,12 +127,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	c := s.identify(r)
 	r = r.WithContext(context.WithValue(ctx, callerKey{}, c))
-	if c.rights == nil {
+	var leave func()
+	if c.refusal == nil {
+		leave, c.refusal = s.opts.Usage.ServeDolt(c.rights(), c.address)
+	}
+	if c.refusal != nil {
 		_ = r.Body.Close()
 		r.Body = http.NoBody
 		s.refusing.ServeHTTP(w, r)
 		return
 	}
+	defer leave()
 	r, release := paced(w, r)
 	defer release()
 	s.rpc.ServeHTTP(w, r)

@@ -44,8 +44,8 @@ func (s signer) url(c *caller, method, kind string, parts ...string) string {
 	holder := fmt.Sprintf("%s:%d", c.user, rights.Account)
 	s.holders.Store(holder, c.rights)
 	expires := strconv.FormatInt(time.Now().Add(urlLifetime).Unix(), 10)
-	query := url.Values{"expires": {expires}, "holder": {holder}}
-	query.Set("signature", s.sign(method, path, expires, rights))
+	query := url.Values{"expires": {expires}, "holder": {holder}, "client": {c.address}}
+	query.Set("signature", s.sign(method, path, query, rights))
 	return c.origin + path + "?" + query.Encode()
 }
 
@@ -60,9 +60,9 @@ func pathAddr(r *http.Request, name string) (addr chunk.Addr) {
 	return addr
 }
 
-func (s signer) sign(method, path, expires string, rights *access.Rights) string {
+func (s signer) sign(method, path string, query url.Values, rights *access.Rights) string {
 	mac := hmac.New(sha256.New, s.key)
-	fmt.Fprintf(mac, "%s %s %s %v", method, expires, path, rights.Author)
+	fmt.Fprintf(mac, "%s %s %q %s %v", method, query.Get("expires"), query.Get("client"), path, rights.Author)
 	if rights.Role < access.ReadOnly {
 		fmt.Fprint(mac, rights.Role, rights.Grants)
 	}
@@ -78,6 +78,6 @@ func (s signer) holder(r *http.Request, now time.Time) (_ *access.Rights, allowe
 		return nil, false
 	}
 	rights := current.(func() *access.Rights)()
-	signature := s.sign(r.Method, r.URL.Path, query.Get("expires"), rights)
+	signature := s.sign(r.Method, r.URL.Path, query, rights)
 	return rights, rights.Role != access.None && hmac.Equal([]byte(query.Get("signature")), []byte(signature))
 }

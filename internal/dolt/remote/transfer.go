@@ -27,6 +27,12 @@ func (s *Server) signed(serve func(*transfer, *http.Request) error) http.Handler
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
+		release, err := s.opts.Usage.ServeDolt(rights, r.URL.Query().Get("client"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer release()
 		t := &transfer{ResponseWriter: w, ctx: r.Context(), body: r.Body, control: http.NewResponseController(w)}
 		defer t.interruptOn(s.closing)()
 		w.Header().Set("Content-Type", "application/octet-stream")

@@ -8,7 +8,7 @@ import (
 
 // Limits bound one user, on each node by itself. A zero field is no limit.
 type Limits struct {
-	// Connections counts those of SQL, and requests for the change feed that are under way.
+	// Connections counts those of SQL, requests for the change feed that are under way, and Dolt clients that have one.
 	Connections int `json:"connections,omitempty"`
 	// Running counts statements.
 	Running int `json:"running,omitempty"`

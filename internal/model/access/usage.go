@@ -23,8 +23,10 @@ var (
 
 // Usage counts what each account has on one node. The zero value is ready, and it is safe for concurrent use.
 type Usage struct {
-	mu         sync.Mutex
-	sql, feeds tally
+	mu               sync.Mutex
+	sql, feeds, dolt tally
+	// doltClients counts the requests that each has under way.
+	doltClients map[doltClient]int
 	// running has a channel for each user with that limit, whose size is the limit. A new limit starts a new count.
 	running map[reflog.Author]chan struct{}
 }
@@ -90,8 +92,37 @@ func (u *Usage) OpenFeed(r *Rights) (release func(), _ error) {
 	return u.count(&u.feeds, r)
 }
 
+type doltClient struct {
+	user    reflog.Author
+	address string
+}
+
+// ServeDolt counts the Dolt client at an address until release. It is one connection however many requests it has under way.
+func (u *Usage) ServeDolt(r *Rights, address string) (release func(), _ error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	client := doltClient{r.Author, address}
+	if u.doltClients[client] == 0 {
+		if _, err := u.count(&u.dolt, r); err != nil {
+			return nil, err
+		}
+	}
+	if u.doltClients == nil {
+		u.doltClients = map[doltClient]int{}
+	}
+	u.doltClients[client]++
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if u.doltClients[client]--; u.doltClients[client] == 0 {
+			delete(u.doltClients, client)
+			u.dolt.add(r.Author, -1)
+		}
+	}, nil
+}
+
 func (u *Usage) count(in *tally, r *Rights) (release func(), _ error) {
-	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Author]+u.feeds.byUser[r.Author] >= most {
+	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Author]+u.feeds.byUser[r.Author]+u.dolt.byUser[r.Author] >= most {
 		return nil, fmt.Errorf("user '%s' %w: %d connections on each node", r.Name, ErrLimit, most)
 	}
 	in.add(r.Author, 1)

@@ -29,6 +29,7 @@ func (u users) Login(name, password string) (func() *access.Rights, error) {
 	if name == "limited" && password == Password {
 		rights := access.Holding(name, access.Limited)
 		rights.Grants = access.Grants{"atlas/main": access.ReadOnly, "atlas/own/*": access.ReadWrite}
+		rights.Limits.Connections = int(u.Connections.Load())
 		return func() *access.Rights {
 			if u.Removed.Load() {
 				return access.Holding(name, access.None)
@@ -60,6 +61,8 @@ type Remote struct {
 	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// Removed takes all rights from the user "limited".
 	Removed atomic.Bool
+	// Connections is that user's limit.
+	Connections atomic.Int32
 	// Grants, if set, replaces that user's own.
 	Grants atomic.Pointer[access.Grants]
 
