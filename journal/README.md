@@ -159,6 +159,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 
 - [users-in-the-log](users-in-the-log.md): users as the names of refs, and the file that stays
 - [rights-and-protections](rights-and-protections.md): one place for writes, a filtered view for reads, and Dolt's requests by address
+- [publications](publications.md): a release without its history, and what else could leak with it
 - [undo](undo.md): many refs back in one entry, and a name that was taken meanwhile
 - [joining-with-a-token](joining-with-a-token.md): what signs on line, and how a replica leaves
 - [slow-stops](slow-stops.md): a drain that waited for machines that were lost

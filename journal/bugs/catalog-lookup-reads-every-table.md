@@ -1,6 +1,5 @@
 # Asking for one table's columns reads every schema
 
-- **Root:** 11
 - **Grade:** 3
 - **State:** fixed
 
@@ -15,7 +14,7 @@ catalog need only be generous: it keeps every name that is not plain ASCII.
 
 Reading the names from the statement's syntax was weighed, and not built. It would have had to resolve aliases, views and parameters by itself.
 
-Milliseconds for one table, at db34dfc and now. They are rough: single runs on two cores of a busy machine.
+Milliseconds for one table, at db34dfc and 81774e5b. They are rough: single runs on two cores of a busy machine.
 
 | Tables | 50 | 500 | 5,000 |
 |---|--:|--:|--:|

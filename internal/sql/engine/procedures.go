@@ -63,6 +63,8 @@ func findProcedure(name string) (procedure, bool) {
 		return procedure{status, (*call).tag}, true
 	case "relaychain_default_branch":
 		return procedure{sql.Schema{text("branch")}, (*call).defaultBranch}, true
+	case "relaychain_publish":
+		return procedure{sql.Schema{text("hash")}, (*call).publish}, true
 	}
 	return procedure{}, false
 }

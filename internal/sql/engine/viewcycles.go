@@ -8,8 +8,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
-	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
-	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -55,12 +53,9 @@ func (c viewCycles) inView(ctx *sql.Context, db database, name string) bool {
 	if !found || err != nil || len(c) > maxViews {
 		return false
 	}
-	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
-	parsed, _, _, err := syntax.NewParser(limits.NewParser()).
-		ParseWithOptions(ctx.Context, view.CreateViewStatement, ';', false, options)
-	create, ok := parsed.(*sqlparser.DDL)
+	query := table.QueryOfView(ctx, view)
 	c[key] = true
-	c[key] = err == nil && ok && create.ViewSpec != nil && c.inQuery(ctx, db.name, create.ViewSpec.ViewExpr)
+	c[key] = query != nil && c.inQuery(ctx, db.name, query)
 	return c[key]
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -44,18 +45,29 @@ func (r *Root) unwritable(ctx *sql.Context, name string, table *contents) (reaso
 
 // unmergeable has the reasons that lie in the table itself. They also stop a merge, which fires no triggers.
 func (r *Root) unmergeable(ctx *sql.Context, table *contents) (reason string, err error) {
-	if reason := table.layout.Unwritable(); reason != "" || table.artifacts.IsZero() {
+	if reason := table.layout.Unwritable(); reason != "" {
 		return reason, nil
 	}
-	data, err := r.storage.Source.Chunks.Get(ctx, table.artifacts)
-	if err != nil {
-		return "", err
-	}
-	commits, err := serial.Format{}.Children(nil, data) // every artifact names one
-	if len(commits) > 0 {
-		reason = "conflicts or constraint violations from a merge"
+	unsettled, err := r.hasArtifacts(ctx, table.artifacts)
+	if unsettled {
+		reason = artifactsInWords
 	}
 	return reason, err
+}
+
+const artifactsInWords = "conflicts or constraint violations from a merge"
+
+// hasArtifacts takes the root of a table's, which may be zero.
+func (r *Root) hasArtifacts(ctx *sql.Context, artifacts chunk.Addr) (bool, error) {
+	if artifacts.IsZero() {
+		return false, nil
+	}
+	data, err := r.storage.Source.Chunks.Get(ctx, artifacts)
+	if err != nil {
+		return false, err
+	}
+	commits, err := serial.Format{}.Children(nil, data) // every artifact names one
+	return len(commits) > 0, err
 }
 
 // tableOfTrigger is empty if the definition cannot be read.

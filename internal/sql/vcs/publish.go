@@ -1,0 +1,150 @@
+package vcs
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// publicationMessage does not name the source, which the branch's readers may have no right to know.
+const publicationMessage = "Publication"
+
+// Publication is a commit that has the tables of a revision, and none of its history.
+type Publication struct {
+	// Meta gets the usual message if it has none.
+	commit.Meta
+	Revision, Branch string
+	// Tables, unless it is empty, names the only tables and views to publish.
+	Tables []string
+}
+
+// Make finishes a transaction without edits. The commit's only parent is the head of its branch, and a branch that does
+// not exist begins with it. It returns the branch's head, which stays if it has that state already.
+func (p Publication) Make(ctx *sql.Context, t *Tx, at Name) (head chunk.Addr, err error) {
+	p.Message = cmp.Or(p.Message, publicationMessage)
+	err = t.apply(ctx, at.Database, func(c *change) error {
+		branch, err := c.newBranch(p.Branch, true)
+		if err != nil {
+			return err
+		}
+		source, err := c.resolve(ctx, at.Relative(p.Revision))
+		if err != nil {
+			return err
+		}
+		attempt := publishing{Publication: p, m: c.merging(), source: source}
+		if branch.Exists() {
+			if attempt.head, err = commit.Load(ctx, c.view, branch.Target); err != nil {
+				return err
+			}
+		}
+		made, err := attempt.commit(ctx)
+		if err != nil {
+			return err
+		}
+		head = made.Addr
+		c.set(branch, head, false)
+		return nil
+	})
+	return head, err
+}
+
+// publishing is one attempt at a Publication.
+type publishing struct {
+	Publication
+	m      merging
+	source Revision
+	// head is nil for a new branch.
+	head *commit.Commit
+}
+
+func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
+	root, err := table.Open(ctx, p.m.store, p.source.Commit.Root)
+	if err == nil && len(p.Tables) > 0 {
+		err = p.keepNamed(ctx, root)
+	} else if err == nil && p.head != nil {
+		err = p.checkNothingIsAdded(ctx, root)
+	}
+	if err != nil {
+		return nil, err
+	}
+	addr, err := root.Flush(ctx)
+	if err == nil {
+		err = root.CheckReachesNoCommit(ctx)
+	}
+	if err != nil || p.head != nil && p.head.Root == addr {
+		return p.head, err
+	}
+	return p.write(ctx, addr)
+}
+
+// keepNamed refuses a branch whose history has anything else, since its readers would see that all the same.
+// So a name that the source has lost may still be given, if the branch has had it.
+func (p publishing) keepNamed(ctx *sql.Context, root *table.Root) error {
+	public, err := p.namedInHistory(ctx)
+	if err != nil {
+		return err
+	}
+	present, err := root.Items(ctx)
+	if err != nil {
+		return err
+	}
+	kept := slices.DeleteFunc(slices.Clone(p.Tables), func(name string) bool {
+		isCalled := func(item table.Item) bool { return item.IsCalled(name) }
+		return !slices.ContainsFunc(present, isCalled) && slices.ContainsFunc(public, isCalled)
+	})
+	return root.KeepOnly(ctx, p.source.Database, kept)
+}
+
+// namedInHistory lists what the branch's commits have, and fails at the first thing that is not named.
+// It reads them all: a routine commit may have had a view, or a table that this release cannot read.
+func (p publishing) namedInHistory(ctx *sql.Context) (public []table.Item, _ error) {
+	if p.head == nil {
+		return nil, nil
+	}
+	for c, err := range commit.Log(ctx, p.m.chunks, p.head) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		root, err := table.Open(ctx, p.m.store, c.Root)
+		if err != nil {
+			return nil, err
+		}
+		items, err := root.Items(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range items {
+			if slices.Contains(public, item) {
+				continue
+			} else if !slices.ContainsFunc(p.Tables, item.IsCalled) {
+				return nil, fmt.Errorf("publication refused: --tables leaves out %s, but readers of branch '%s' can see it in commit %s; "+
+					"publish to a new branch, or name it if they may", item, p.Branch, c.Addr)
+			}
+			public = append(public, item)
+		}
+	}
+	return public, nil
+}
+
+// checkNothingIsAdded lets any rollback pass, since the branch's readers could see that state before.
+func (p publishing) checkNothingIsAdded(ctx *sql.Context, root *table.Root) error {
+	if rollsBack, err := commit.IsAncestor(ctx, p.m.source(), p.source.Commit, p.head); rollsBack || err != nil {
+		return err
+	}
+	before, err := table.Open(ctx, p.m.store, p.head.Root)
+	if err != nil {
+		return err
+	}
+	added, found, err := root.FirstAddedSince(ctx, before)
+	if found {
+		return fmt.Errorf("publication refused: this would add %s to branch '%s'; name all that it is to have with --tables, "+
+			"or publish to a new branch", added, p.Branch)
+	}
+	return err
+}
