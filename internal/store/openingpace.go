@@ -28,6 +28,8 @@ type openingPace struct {
 	hurried   chan struct{}
 	start     time.Time
 	isAwaited atomic.Bool
+	// hasOpener is set once the opener has come to this opening.
+	hasOpener atomic.Bool
 }
 
 func newOpeningPace() openingPace {
@@ -36,6 +38,7 @@ func newOpeningPace() openingPace {
 
 // makeAtItsPace is for the opener's goroutine.
 func (o *opening) makeAtItsPace() {
+	o.pace.hasOpener.Store(true)
 	if o.bundle != nil {
 		_, _ = o.patch() // the first reader needs this, and finish meets the same failure
 	}
@@ -59,11 +62,16 @@ func (o *opening) help() {
 	}
 }
 
-// hurry has the opening begin at once, and on more cores.
+// hurry has the opening begin at once, and on more cores. So in a backlog the small ones are made side by side, and the
+// opener has only to check them.
 func (o *opening) hurry() {
 	o.pace.hurrying.Do(func() {
 		close(o.pace.hurried)
-		for n := 1; n < min(runtime.GOMAXPROCS(0)-1, maxOpeningCores, o.size/bytesPerCore) && o.bundle != nil && !o.isOver.Load(); n++ {
+		helpers := min(runtime.GOMAXPROCS(0)-1, maxOpeningCores, max(o.size/bytesPerCore, 1))
+		if o.pace.hasOpener.Load() {
+			helpers--
+		}
+		for ; helpers > 0 && o.bundle != nil && !o.isOver.Load(); helpers-- {
 			parallel.Go(o.help)
 		}
 	})
