@@ -1,4 +1,5 @@
-// Package faultnet is a loopback TCP proxy that slows, silences, breaks and damages the link that runs through it.
+// Package faultnet is a proxy that slows, silences, breaks and damages the link that runs through it, over loopback TCP
+// or a network in memory.
 package faultnet
 
 import (
@@ -41,6 +42,7 @@ type Conditions struct {
 type Proxy struct {
 	// listener is nil if a Gateway brings the connections.
 	listener net.Listener
+	network  Network
 	target   string
 	ways     [2]way
 	running  sync.WaitGroup
@@ -56,20 +58,23 @@ type Proxy struct {
 
 // NewProxy returns a proxy for target that has no port of its own. It takes its connections from a Gateway.
 func NewProxy(target string) *Proxy {
-	p := &Proxy{target: target}
+	p := &Proxy{network: Loopback{}, target: target}
 	p.open, p.dropAll = context.WithCancel(context.Background())
 	p.Set(Conditions{})
 	return p
 }
 
 // Listen starts a proxy for target on a free loopback port.
-func Listen(target string) (*Proxy, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func Listen(target string) (*Proxy, error) { return ListenOn(Loopback{}, target) }
+
+// ListenOn is Listen in any network.
+func ListenOn(network Network, target string) (*Proxy, error) {
+	listener, err := network.Listen()
 	if err != nil {
 		return nil, fmt.Errorf("proxy for %s: %w", target, err)
 	}
 	p := NewProxy(target)
-	p.listener = listener
+	p.network, p.listener = network, listener
 	p.running.Go(func() { acceptAll(listener, p.adopt) })
 	return p, nil
 }
@@ -156,7 +161,7 @@ func (p *Proxy) forward(ctx context.Context, dialler net.Conn) {
 	if !p.ways[Up].await(ctx, time.Time{}) {
 		return
 	}
-	target, err := new(net.Dialer).DialContext(ctx, "tcp", p.target)
+	target, err := p.network.Dial(ctx, p.target)
 	if err != nil {
 		p.ways[Down].await(ctx, time.Time{}) // a refusal does not cross a blackhole either
 		return
