@@ -11,11 +11,12 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 // benchRig is on the real disk. An edit of tableShape makes four chunks, with about 7 kB and 130 children.
 func benchRig(b *testing.B, voters int) *rig {
-	r := &rig{TB: b, realDisk: true}
+	r := &rig{TB: b, network: faultnet.Loopback{}, realDisk: true}
 	r.found(voters)
 	return r
 }

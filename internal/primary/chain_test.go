@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -64,105 +65,115 @@ func (n *node) chain(b *branch, commits []chunktest.Commit) (errs []error) {
 
 func TestEachLinkOfAChainIsOneEntry(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	main := leader.create("main", small)
-	for _, n := range []*node{leader, others[0]} {
-		n.shows(main)
-		before := n.store.Head().Position
-		require.Equal(t, make([]error, 50), n.chain(main, r.edits(main.state.Target, 50)))
-		require.Equal(t, before+50, n.store.Head().Position)
-		r.agree(main)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		main := leader.create("main", small)
+		for _, n := range []*node{leader, others[0]} {
+			n.shows(main)
+			before := n.store.Head().Position
+			require.Equal(t, make([]error, 50), n.chain(main, r.edits(main.state.Target, 50)))
+			require.Equal(t, before+50, n.store.Head().Position)
+			r.agree(main)
+		}
 
-	// A voter whose store has none of it must make the same entries from its Raft log.
-	disk := others[1].copyDisk()
-	others[1].stop()
-	others[1].restartFrom(disk)
-	r.agree(main)
+		// A voter whose store has none of it must make the same entries from its Raft log.
+		disk := others[1].copyDisk()
+		others[1].stop()
+		others[1].restartFrom(disk)
+		r.agree(main)
+	})
 }
 
 func TestAChainEndsAtItsFirstFailure(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	_, others := r.roles()
-	n := others[0]
-	main := n.create("main", small)
-	commits := r.edits(main.state.Target, 10)
-	commits[4].Chunks = commits[4].Chunks[1:]
-	errs := n.chain(main, commits)
-	require.Equal(t, make([]error, 4), errs[:4])
-	require.True(t, chunk.IsMissing(errs[4]), errs[4])
-	for _, err := range errs[5:] {
-		require.ErrorAs(t, err, new(*reflog.ConflictError))
-	}
-	r.agree(main)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		_, others := r.roles()
+		n := others[0]
+		main := n.create("main", small)
+		commits := r.edits(main.state.Target, 10)
+		commits[4].Chunks = commits[4].Chunks[1:]
+		errs := n.chain(main, commits)
+		require.Equal(t, make([]error, 4), errs[:4])
+		require.True(t, chunk.IsMissing(errs[4]), errs[4])
+		for _, err := range errs[5:] {
+			require.ErrorAs(t, err, new(*reflog.ConflictError))
+		}
+		r.agree(main)
+	})
 }
 
 func TestVotersFetchTheExternalChunksOfAChainedWrite(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	_, others := r.roles()
-	n := others[0]
-	main := n.create("main", small)
-	private, own := r.graph.Tree(small), n.store.NewStage()
-	defer own.Close()
-	for _, c := range private.Chunks {
-		require.NoError(t, own.PutChunk(t.Context(), c))
-	}
-	lease, err := own.Admit(t.Context(), []chunk.Addr{private.Root})
-	require.NoError(t, err)
-	defer lease.Release()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		_, others := r.roles()
+		n := others[0]
+		main := n.create("main", small)
+		private, own := r.graph.Tree(small), n.store.NewStage()
+		defer own.Close()
+		for _, c := range private.Chunks {
+			require.NoError(t, own.PutChunk(t.Context(), c))
+		}
+		lease, err := own.Admit(t.Context(), []chunk.Addr{private.Root})
+		require.NoError(t, err)
+		defer lease.Release()
 
-	top := chunktest.New([]byte("top"), main.state.Target, private.Root)
-	require.Equal(t, []error{nil}, n.chain(main, []chunktest.Commit{{Root: top.Addr, Chunks: []chunk.Chunk{top}}}))
-	n.stop()
-	r.agree(main)
+		top := chunktest.New([]byte("top"), main.state.Target, private.Root)
+		require.Equal(t, []error{nil}, n.chain(main, []chunktest.Commit{{Root: top.Addr, Chunks: []chunk.Chunk{top}}}))
+		n.stop()
+		r.agree(main)
+	})
 }
 
 func TestALeaderWritesForAnotherVoter(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	main := others[0].create("main", small)
-	commit := r.graph.Edit(main.state.Target)
-	p := moveOf(main, commit.Root)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		main := others[0].create("main", small)
+		commit := r.graph.Edit(main.state.Target)
+		p := moveOf(main, commit.Root)
 
-	released := make(chan struct{})
-	leader.Sequencer().Serve(func(ctx context.Context, q repo.Question, stage repo.Stage) ([]byte, func()) {
-		if _, err := leader.Sequencer().Chain(p, stage, nil).Submit(ctx); err != nil {
-			return []byte(err.Error()), nil
-		}
-		return q.Body, func() { close(released) }
-	})
-	asker := others[0].Sequencer()
-	question := repo.Question{Position: others[0].store.Head().Position, Body: []byte("done")}
-	var answer repo.Answer
-	var err error
-	r.await("the voter to have dialled the leader", func() bool {
-		answer, err = asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
-		return !errors.Is(err, repo.ErrNotAsked)
-	})
-	require.NoError(t, err)
-	require.Equal(t, "done", string(answer.Body))
-	main.state.Target = commit.Root
-	r.agree(main)
+		released := make(chan struct{})
+		leader.Sequencer().Serve(func(ctx context.Context, q repo.Question, stage repo.Stage) ([]byte, func()) {
+			if _, err := leader.Sequencer().Chain(p, stage, nil).Submit(ctx); err != nil {
+				return []byte(err.Error()), nil
+			}
+			return q.Body, func() { close(released) }
+		})
+		asker := others[0].Sequencer()
+		question := repo.Question{Position: others[0].store.Head().Position, Body: []byte("done")}
+		var answer repo.Answer
+		var err error
+		r.await("the voter to have dialled the leader", func() bool {
+			answer, err = asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
+			return !errors.Is(err, repo.ErrNotAsked)
+		})
+		require.NoError(t, err)
+		require.Equal(t, "done", string(answer.Body))
+		main.state.Target = commit.Root
+		r.agree(main)
 
-	leader.stop()
-	<-released
-	<-answer.Lost
+		leader.stop()
+		<-released
+		<-answer.Lost
+	})
 }
 
 func TestAllVotersLearnThatARefIsContested(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	ref := reflog.Ref{Database: database, Name: "main"}
-	r.await("they have heard", func() bool {
-		others[0].Sequencer().Contest(ref)
-		return leader.Sequencer().Contested(ref) && others[1].Sequencer().Contested(ref)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		ref := reflog.Ref{Database: database, Name: "main"}
+		r.await("they have heard", func() bool {
+			others[0].Sequencer().Contest(ref)
+			return leader.Sequencer().Contested(ref) && others[1].Sequencer().Contested(ref)
+		})
+		require.False(t, leader.Sequencer().Contested(reflog.Ref{Database: database, Name: "other"}))
 	})
-	require.False(t, leader.Sequencer().Contested(reflog.Ref{Database: database, Name: "other"}))
 }
 
 // link prepares the first link of a chain, and packs it.
@@ -176,30 +187,32 @@ func (n *node) link(b *branch, commit chunktest.Commit) *command.Write {
 
 func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	main := leader.create("main", small)
-	for _, n := range []*node{leader, others[0]} {
-		n.shows(main)
-		w := n.link(main, r.graph.Edit(main.state.Target))
-		w.Fencing.Ticket = n.tickets.next()
-		data := w.Encode()
-		prepared, err := n.prepared.prepare(t.Context(), slices.Clone(data), nil)
-		require.NoError(t, err)
-		data[len(data)-len(w.Bundle)/2] ^= 1
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		main := leader.create("main", small)
+		for _, n := range []*node{leader, others[0]} {
+			n.shows(main)
+			w := n.link(main, r.graph.Edit(main.state.Target))
+			w.Fencing.Ticket = n.tickets.next()
+			data := w.Encode()
+			prepared, err := n.prepared.prepare(t.Context(), slices.Clone(data), nil)
+			require.NoError(t, err)
+			data[len(data)-len(w.Bundle)/2] ^= 1
 
-		brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-		var release func()
-		o := n.seat.execute(brief, len(data), func(core *consensus.Core, id consensus.ID) {
-			release = n.prepared.share(id, prepared)
-			core.Submit(data)
-		})
-		cancel()
-		release()
-		require.ErrorIs(t, o.Err, repo.ErrUnknownOutcome)
-		n.edit(main, 1)
-		r.agree(main)
-	}
+			brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			var release func()
+			o := n.seat.execute(brief, len(data), func(core *consensus.Core, id consensus.ID) {
+				release = n.prepared.share(id, prepared)
+				core.Submit(data)
+			})
+			cancel()
+			release()
+			require.ErrorIs(t, o.Err, repo.ErrUnknownOutcome)
+			n.edit(main, 1)
+			r.agree(main)
+		}
+	})
 }
 
 // Every voter must decide alike, also from its Raft log.

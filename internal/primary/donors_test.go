@@ -1,19 +1,22 @@
 package primary
 
 import (
+	"context"
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func (r *rig) narrowLink(t *testing.T, from, to *node) {
-	narrow, err := faultnet.Listen(to.voter.Address)
+	narrow, err := faultnet.ListenOn(r.network, to.voter.Address)
 	require.NoError(t, err)
 	t.Cleanup(func() { narrow.Close() })
 	narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
@@ -22,22 +25,23 @@ func (r *rig) narrowLink(t *testing.T, from, to *node) {
 
 // narrowConnections caps each connection by itself. Raft's messages then wait behind no chunks, so no leader is replaced as slow.
 func (r *rig) narrowConnections(t *testing.T, from, to *node) {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := r.network.Listen()
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	carry := func(near net.Conn) {
 		defer near.Close()
-		far, err := net.Dial("tcp", to.voter.Address)
+		far, err := r.network.Dial(t.Context(), to.voter.Address)
 		if err != nil {
 			return
 		}
+		defer context.AfterFunc(t.Context(), func() { far.Close() })()
 		go func() { _, _ = io.Copy(far, near); far.Close() }()
 		for buffer := make([]byte, 1<<10); err == nil; {
 			var n int
 			if n, err = far.Read(buffer); err == nil {
 				_, err = near.Write(buffer[:n])
 			}
-			time.Sleep(time.Duration(n) * time.Second / (20 << 10))
+			parallel.Sleep(t.Context(), time.Duration(n)*time.Second/(20<<10))
 		}
 	}
 	go func() {
@@ -65,32 +69,36 @@ func (r *rig) redirect(from, to *node, address string) {
 
 func TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	_, others := r.roles()
-	leader, maker := others[0], others[1]
-	r.narrowLink(t, leader, maker)
-	leader.stop()
-	leader.start()
-	r.awaitReady(leader)
-	r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
-	r.agree(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 4096}))
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		_, others := r.roles()
+		leader, maker := others[0], others[1]
+		r.narrowLink(t, leader, maker)
+		leader.stop()
+		leader.start()
+		r.awaitReady(leader)
+		r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
+		r.agree(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 4096}))
+	})
 }
 
 func TestTheLeaderTakesAShipmentFromAnyOfFiveVoters(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5, nil)
-	wide, others := r.roles()
-	leader, maker := others[0], others[1]
-	for _, n := range others[1:] {
-		r.narrowConnections(t, leader, n)
-	}
-	// The one voter with a wide link to the leader is the last to have the shipment.
-	wide.distance.Store(int64(500 * time.Millisecond))
-	leader.stop()
-	leader.start()
-	r.awaitReady(leader)
-	r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
-	maker.shows(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 4096}))
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 5, nil)
+		wide, others := r.roles()
+		leader, maker := others[0], others[1]
+		for _, n := range others[1:] {
+			r.narrowConnections(t, leader, n)
+		}
+		// The one voter with a wide link to the leader is the last to have the shipment.
+		wide.distance.Store(int64(500 * time.Millisecond))
+		leader.stop()
+		leader.start()
+		r.awaitReady(leader)
+		r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
+		maker.shows(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 4096}))
+	})
 }
 
 // The narrow link would need over a minute for the commits, while the voter's other link is idle.
@@ -100,24 +108,26 @@ func TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow(t *testing.T)
 	for _, way := range []string{"shipment", "pull", "shipment that the other has lost"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 3, nil)
-			leader, others := r.roles()
-			straggler := others[0]
-			r.narrowLink(t, straggler, leader)
-			straggler.stop()
-			if way != "pull" {
-				straggler.start()
-				r.awaitReady(straggler)
-			}
-			first, second := leader.create("first", big), leader.create("second", big)
-			if way == "pull" {
-				straggler.start()
-			} else if way != "shipment" {
-				others[1].stop()
-				others[1].start()
-			}
-			r.await("the commits", func() bool { return straggler.store.Head().Position == leader.store.Head().Position })
-			r.agree(first, second)
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, nil)
+				leader, others := r.roles()
+				straggler := others[0]
+				r.narrowLink(t, straggler, leader)
+				straggler.stop()
+				if way != "pull" {
+					straggler.start()
+					r.awaitReady(straggler)
+				}
+				first, second := leader.create("first", big), leader.create("second", big)
+				if way == "pull" {
+					straggler.start()
+				} else if way != "shipment" {
+					others[1].stop()
+					others[1].start()
+				}
+				r.await("the commits", func() bool { return straggler.store.Head().Position == leader.store.Head().Position })
+				r.agree(first, second)
+			})
 		})
 	}
 }

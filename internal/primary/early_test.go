@@ -3,18 +3,21 @@ package primary
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
-// Its client can then be told that it is safe to try again.
+// Its client can then be told that it is safe to try again. The clock is real, since a simulated one stands still while anyone
+// waits for a mutex.
 func TestAQuietLeaderLogsNoWriteUntilItHasHeardAMajority(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
+	r := newRigOn(t, faultnet.Loopback{}, 3, nil)
 	leader, others := r.roles()
 	main := leader.create("main", small)
 	r.await("a quick round", func() bool { return leader.seat.barrier(t.Context()) == nil && !leader.seat.rounds.areFar() })
@@ -41,18 +44,20 @@ func TestAQuietLeaderLogsNoWriteUntilItHasHeardAMajority(t *testing.T) {
 
 func TestAnEarlyViewOutlastsAWaitThatIsCalledOff(t *testing.T) {
 	t.Parallel()
-	n := newRig(t, 1, nil).nodes[0]
-	n.create("main", small)
-	view := &earlyView{View: n.store.View(), seat: n.seat, round: &round{done: make(chan struct{})}}
-	defer view.Release()
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := view.Confirm(ended)
-	require.ErrorIs(t, err, context.Canceled)
+	synctest.Test(t, func(t *testing.T) {
+		n := newRig(t, 1, nil).nodes[0]
+		n.create("main", small)
+		view := &earlyView{View: n.store.View(), seat: n.seat, round: &round{done: make(chan struct{})}}
+		defer view.Release()
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := view.Confirm(ended)
+		require.ErrorIs(t, err, context.Canceled)
 
-	view.round.position = view.Head().Position
-	close(view.round.done)
-	latest, err := view.Confirm(t.Context())
-	require.NoError(t, err)
-	require.True(t, latest)
+		view.round.position = view.Head().Position
+		close(view.round.done)
+		latest, err := view.Confirm(t.Context())
+		require.NoError(t, err)
+		require.True(t, latest)
+	})
 }

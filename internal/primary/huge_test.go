@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 var hugeRefs = flag.Int("refs", 20_000, "how many refs one entry creates and another drops")
 
-// It runs alone, since it takes the processor from groups that must answer in time.
+// It runs alone, since it takes the processor from groups that must answer in time. That is also why its clock is real.
 func TestOneEntryCreatesManyRefsAndOneDropsThem(t *testing.T) {
-	r := newRig(t, 3, nil)
+	r := newRigOn(t, faultnet.Loopback{}, 3, nil)
 	_, others := r.roles()
 	n := others[0]
 	main := n.create("main", small)

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -12,14 +13,16 @@ func TestABigCommitLandsWhileAnotherVotersDiskStalls(t *testing.T) {
 	for name, stalled := range map[string]int{"a follower's": 1, "the leader's": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 3, nil)
-			leader, others := r.roles()
-			r.agree()
-			resume := r.stall(append(others, leader)[stalled])
-			imported := &branch{name: "import"}
-			require.NoError(t, others[0].set(imported, r.graph.Tree(big)))
-			resume()
-			r.agree(imported)
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, nil)
+				leader, others := r.roles()
+				r.agree()
+				resume := r.stall(append(others, leader)[stalled])
+				imported := &branch{name: "import"}
+				require.NoError(t, others[0].set(imported, r.graph.Tree(big)))
+				resume()
+				r.agree(imported)
+			})
 		})
 	}
 }

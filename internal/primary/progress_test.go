@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,27 +15,29 @@ import (
 )
 
 func TestAVoterThatCannotWriteGivesBackWhatTheLeaderKeepsForIt(t *testing.T) {
-	r := newRig(t, 3, nil)
-	released := make(chan struct{}, 1)
-	for _, n := range r.nodes {
-		sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) {
-			return nil, func() { parallel.Wake(released) }
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		released := make(chan struct{}, 1)
+		for _, n := range r.nodes {
+			sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) {
+				return nil, func() { parallel.Wake(released) }
+			})
+		}
+		var leader, holder *node
+		var answer repo.Answer
+		r.await("the leader to keep something", func() bool {
+			var others []*node
+			var err error
+			leader, others = r.roles()
+			holder = others[0]
+			answer, err = sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
+			return err == nil
 		})
-	}
-	var leader, holder *node
-	var answer repo.Answer
-	r.await("the leader to keep something", func() bool {
-		var others []*node
-		var err error
-		leader, others = r.roles()
-		holder = others[0]
-		answer, err = sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
-		return err == nil
+		holder.full.Store(true)
+		defer holder.full.Store(false)
+		require.NoError(t, sequencer{leader.Group}.Fence(t.Context()))
+		r.await("the holder to give it back", func() bool { return len(released) > 0 && parallel.IsClosed(answer.Lost) })
 	})
-	holder.full.Store(true)
-	defer holder.full.Store(false)
-	require.NoError(t, sequencer{leader.Group}.Fence(t.Context()))
-	r.await("the holder to give it back", func() bool { return len(released) > 0 && parallel.IsClosed(answer.Lost) })
 }
 
 // orphan leaves a commit on one voter alone, as a write that was interrupted does.
@@ -60,29 +63,33 @@ func (n *node) has(addr chunk.Addr) bool {
 }
 
 func TestWhatAWriteBuildsOnReachesAMajorityBeforeItsEntry(t *testing.T) {
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	others[1].stop()
-	root := leader.orphan()
-	stage, err := leader.NewStage()
-	require.NoError(t, err)
-	defer stage.Close()
-	require.NoError(t, stage.Spread(t.Context(), []chunk.Addr{root}))
-	require.True(t, others[0].has(root))
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		others[1].stop()
+		root := leader.orphan()
+		stage, err := leader.NewStage()
+		require.NoError(t, err)
+		defer stage.Close()
+		require.NoError(t, stage.Spread(t.Context(), []chunk.Addr{root}))
+		require.True(t, others[0].has(root))
+	})
 }
 
 func TestAPullDoesNotWaitForOneFromAVoterThatIsGone(t *testing.T) {
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	puller, gone := others[0], others[1]
-	root := leader.orphan()
-	puller.supply.pulls.Store(root, &runningPull{from: gone.name, ended: make(chan struct{})})
-	gone.stop()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	lease, err := puller.supply.pull(ctx, leader.name, []chunk.Addr{root}, nil)
-	require.NoError(t, err)
-	lease.Release()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		puller, gone := others[0], others[1]
+		root := leader.orphan()
+		puller.supply.pulls.Store(root, &runningPull{from: gone.name, ended: make(chan struct{})})
+		gone.stop()
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		lease, err := puller.supply.pull(ctx, leader.name, []chunk.Addr{root}, nil)
+		require.NoError(t, err)
+		lease.Release()
+	})
 }
 
 func TestALinkDropsAQueueThatHasWaitedTooLong(t *testing.T) {
@@ -98,25 +105,29 @@ func TestALinkDropsAQueueThatHasWaitedTooLong(t *testing.T) {
 }
 
 func TestABigCommitIsTakenByHashBeyondTheLimitOfShipments(t *testing.T) {
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	for _, n := range []*node{leader, others[1]} {
-		for id := range uint64(1100) {
-			defer n.transfer.Ship(bundle.Notice{Reference: bundle.Reference{ID: 1<<63 + id}}).Release()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		for _, n := range []*node{leader, others[1]} {
+			for id := range uint64(1100) {
+				defer n.transfer.Ship(bundle.Notice{Reference: bundle.Reference{ID: 1<<63 + id}}).Release()
+			}
 		}
-	}
-	r.agree(others[0].create("imported", big))
+		r.agree(others[0].create("imported", big))
+	})
 }
 
 func TestAVoterThatIsFarFromTheLeaderCanAskIt(t *testing.T) {
-	r := newRig(t, 3, nil)
-	for _, n := range r.nodes {
-		sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) { return nil, nil })
-		n.distance.Store(int64(askPatience * 5 / 4))
-	}
-	r.await("an answer", func() bool {
-		_, others := r.roles()
-		_, err := sequencer{others[0].Group}.AskLeader(t.Context(), repo.Question{}, nil)
-		return err == nil
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		for _, n := range r.nodes {
+			sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) { return nil, nil })
+			n.distance.Store(int64(askPatience * 5 / 4))
+		}
+		r.await("an answer", func() bool {
+			_, others := r.roles()
+			_, err := sequencer{others[0].Group}.AskLeader(t.Context(), repo.Question{}, nil)
+			return err == nil
+		})
 	})
 }

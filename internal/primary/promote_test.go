@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,249 +111,267 @@ func (n *node) promoteAndStart(shown ...reflog.Mark) {
 
 func TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt(t *testing.T) {
 	t.Parallel()
-	leader, main, committed := inDoubt(t)
-	before := leader.copyDisk()
-	landed := leader.plan().Head
-	require.Equal(t, committed+1, landed.Position, "the plan counts the Raft log")
-	other := landed
-	other.Hash[0]++
-	require.Equal(t, []reflog.Mark{other}, leader.plan(landed, other).Foreign)
+	synctest.Test(t, func(t *testing.T) {
+		leader, main, committed := inDoubt(t)
+		before := leader.copyDisk()
+		landed := leader.plan().Head
+		require.Equal(t, committed+1, landed.Position, "the plan counts the Raft log")
+		other := landed
+		other.Hash[0]++
+		require.Equal(t, []reflog.Mark{other}, leader.plan(landed, other).Foreign)
 
-	for shown, wantKept := range map[reflog.Mark]reflog.Position{other: committed, landed: landed.Position} {
-		leader.disk = before.CrashClone(vfs.CrashCloneCfg{})
-		leader.promoteAndStart(shown)
-		leader.shows(main)
-		require.Equal(t, wantKept, leader.store.Head().Holes()[0].After)
-		leader.stop()
-	}
+		for shown, wantKept := range map[reflog.Mark]reflog.Position{other: committed, landed: landed.Position} {
+			leader.disk = before.CrashClone(vfs.CrashCloneCfg{})
+			leader.promoteAndStart(shown)
+			leader.shows(main)
+			require.Equal(t, wantKept, leader.store.Head().Holes()[0].After)
+			leader.stop()
+		}
+	})
 }
 
 func TestWritesInDoubtThatAreSetAsideChangeNoBranchAndLoseNoCommit(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	main, old := leader.create("refs/heads/main", small), others[0].create("refs/heads/old", small)
-	r.agree(main, old)
-	for _, n := range others {
-		n.full.Store(true)
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var writers sync.WaitGroup
-	awaitLogged := func(writes int) {
-		r.await(fmt.Sprint("write ", writes, " to be logged"), func() bool { return leader.writesInDoubt() == writes })
-	}
-	propose := func(via *node, b *branch, commit chunktest.Commit) {
-		update := reflog.Update{Name: b.name, Expect: b.state, Target: commit.Root}
-		writers.Go(func() { _, _ = via.submit(ctx, update, commit.Chunks) })
-	}
-	chained, rival, tip := r.edits(main.state.Target, 2), r.graph.Tree(small), *main
-	var earlier repo.Link
-	for _, commit := range chained {
-		link := leader.Sequencer().Chain(moveOf(&tip, commit.Root), leader.stageOf(commit), earlier)
-		earlier, tip.state.Target = link, commit.Root
-		writers.Go(func() { _, _ = link.Submit(ctx) })
-	}
-	awaitLogged(2)
-	onlyOwn := leader.copyDisk()
-	propose(others[0], old, chunktest.Commit{})
-	propose(leader, main, rival)
-	awaitLogged(4)
-	cancel()
-	writers.Wait()
-	for _, n := range r.nodes {
-		n.stop()
-	}
-	all := leader.disk
-	leader.disk = onlyOwn
-	require.False(t, leader.plan().MayBeRefused, "its own clients have had no outcome")
-	leader.disk = all
-	require.True(t, leader.plan().MayBeRefused)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		main, old := leader.create("refs/heads/main", small), others[0].create("refs/heads/old", small)
+		r.agree(main, old)
+		for _, n := range others {
+			n.full.Store(true)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		awaitLogged := func(writes int) {
+			r.await(fmt.Sprint("write ", writes, " to be logged"), func() bool { return leader.writesInDoubt() == writes })
+		}
+		propose := func(via *node, b *branch, commit chunktest.Commit) {
+			update := reflog.Update{Name: b.name, Expect: b.state, Target: commit.Root}
+			writers.Go(func() { _, _ = via.submit(ctx, update, commit.Chunks) })
+		}
+		chained, rival, tip := r.edits(main.state.Target, 2), r.graph.Tree(small), *main
+		var earlier repo.Link
+		for _, commit := range chained {
+			link := leader.Sequencer().Chain(moveOf(&tip, commit.Root), leader.stageOf(commit), earlier)
+			earlier, tip.state.Target = link, commit.Root
+			writers.Go(func() { _, _ = link.Submit(ctx) })
+		}
+		awaitLogged(2)
+		onlyOwn := leader.copyDisk()
+		propose(others[0], old, chunktest.Commit{})
+		propose(leader, main, rival)
+		awaitLogged(4)
+		cancel()
+		writers.Wait()
+		for _, n := range r.nodes {
+			n.stop()
+		}
+		all := leader.disk
+		leader.disk = onlyOwn
+		require.False(t, leader.plan().MayBeRefused, "its own clients have had no outcome")
+		leader.disk = all
+		require.True(t, leader.plan().MayBeRefused)
 
-	opts := leader.promoteOptions(leader.openStore())
-	opts.InDoubt = promotion.SetInDoubtAside
-	head, err := promotion.Promote(t.Context(), opts)
-	require.NoError(t, errors.Join(err, opts.Store.Close()))
-	leader.start()
-	leader.shows(main, old)
-	view := leader.store.View()
-	defer view.Release()
-	var recovered []chunk.Addr
-	for ref, err := range view.Refs(database, fmt.Sprintf("refs/heads/recovered/%d/main", head.Epoch.Number)) {
-		require.NoError(t, err)
-		leader.shows(&branch{ref.Name, ref.State})
-		recovered = append(recovered, ref.Target)
-	}
-	require.Equal(t, []chunk.Addr{tip.state.Target, rival.Root}, recovered)
+		opts := leader.promoteOptions(leader.openStore())
+		opts.InDoubt = promotion.SetInDoubtAside
+		head, err := promotion.Promote(t.Context(), opts)
+		require.NoError(t, errors.Join(err, opts.Store.Close()))
+		leader.start()
+		leader.shows(main, old)
+		view := leader.store.View()
+		defer view.Release()
+		var recovered []chunk.Addr
+		for ref, err := range view.Refs(database, fmt.Sprintf("refs/heads/recovered/%d/main", head.Epoch.Number)) {
+			require.NoError(t, err)
+			leader.shows(&branch{ref.Name, ref.State})
+			recovered = append(recovered, ref.Target)
+		}
+		require.Equal(t, []chunk.Addr{tip.state.Target, rival.Root}, recovered)
+	})
 }
 
 func TestAPromotionKeepsThePositionThatItsPlanNames(t *testing.T) {
 	t.Parallel()
-	leader, _, _ := inDoubt(t)
-	before := leader.copyDisk()
-	for _, shown := range []reflog.Mark{{}, leader.plan().Head} {
-		leader.disk = before.CrashClone(vfs.CrashCloneCfg{})
-		planned := leader.plan(shown).Confirmed.Position
-		leader.promoteAndStart(shown)
-		require.Equal(t, planned, leader.store.Head().Holes()[0].After)
-		leader.stop()
-	}
+	synctest.Test(t, func(t *testing.T) {
+		leader, _, _ := inDoubt(t)
+		before := leader.copyDisk()
+		for _, shown := range []reflog.Mark{{}, leader.plan().Head} {
+			leader.disk = before.CrashClone(vfs.CrashCloneCfg{})
+			planned := leader.plan(shown).Confirmed.Position
+			leader.promoteAndStart(shown)
+			require.Equal(t, planned, leader.store.Head().Holes()[0].After)
+			leader.stop()
+		}
+	})
 }
 
 func TestTheLogOfADeposedLeaderYieldsToAShorterOneOfALaterTerm(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	deposed, others := r.roles()
-	main := deposed.create("main", small)
-	r.agree(main)
-	deposed.leaveInDoubt(others, 4)
-	// The others have heard nothing more, and go on while it is cut off. Only the disks matter here.
-	before := deposed.copyDisk()
-	for _, n := range others {
-		n.full.Store(false)
-		n.start()
-	}
-	deposed.restartFrom(emptyDisk())
-	r.awaitReady(r.nodes...)
-	others[0].edit(main, 1)
-	r.agree(main)
-	deposed.stop()
-	others[0].stop()
-	deposed.disk = before
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		deposed, others := r.roles()
+		main := deposed.create("main", small)
+		r.agree(main)
+		deposed.leaveInDoubt(others, 4)
+		// The others have heard nothing more, and go on while it is cut off. Only the disks matter here.
+		before := deposed.copyDisk()
+		for _, n := range others {
+			n.full.Store(false)
+			n.start()
+		}
+		deposed.restartFrom(emptyDisk())
+		r.awaitReady(r.nodes...)
+		others[0].edit(main, 1)
+		r.agree(main)
+		deposed.stop()
+		others[0].stop()
+		deposed.disk = before
 
-	old, later := deposed.plan(), others[0].plan()
-	require.Greater(t, old.Head.Position, later.Head.Position)
-	require.True(t, old.Log.Yields(later.Log))
-	require.False(t, later.Log.Yields(old.Log))
+		old, later := deposed.plan(), others[0].plan()
+		require.Greater(t, old.Head.Position, later.Head.Position)
+		require.True(t, old.Log.Yields(later.Log))
+		require.False(t, later.Log.Yields(old.Log))
+	})
 }
 
 func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {
-	for _, isKnownCommitted := range []bool{true, false} {
-		r := newRig(t, 3, nil)
-		leader, others := r.roles()
-		slow := others[0]
-		main, imported, old := leader.create("main", small), leader.create("import", small), leader.create("old", small)
-		r.agree(main, imported, old)
-		slow.stop()
-		whole := *imported
-		require.NoError(t, leader.set(imported, r.graph.Tree(big)))
-		leader.edit(main, 2)
-		require.NoError(t, leader.set(old, chunktest.Commit{}))
-		leader.stop()
-		others[1].stop()
+	synctest.Test(t, func(t *testing.T) {
+		for _, isKnownCommitted := range []bool{true, false} {
+			r := newRig(t, 3, nil)
+			leader, others := r.roles()
+			slow := others[0]
+			main, imported, old := leader.create("main", small), leader.create("import", small), leader.create("old", small)
+			r.agree(main, imported, old)
+			slow.stop()
+			whole := *imported
+			require.NoError(t, leader.set(imported, r.graph.Tree(big)))
+			leader.edit(main, 2)
+			require.NoError(t, leader.set(old, chunktest.Commit{}))
+			leader.stop()
+			others[1].stop()
 
-		// It has been sent the entries, and not the chunks of the big commit.
-		logged, err := wal.Read(disktest.Over(leader.fs()), wal.DirIn(leader.dir), 0)
-		require.NoError(t, err)
-		if isKnownCommitted {
-			logged.Commit = logged.Entries[len(logged.Entries)-1].GetIndex()
+			// It has been sent the entries, and not the chunks of the big commit.
+			logged, err := wal.Read(disktest.Over(leader.fs()), wal.DirIn(leader.dir), 0)
+			require.NoError(t, err)
+			if isKnownCommitted {
+				logged.Commit = logged.Entries[len(logged.Entries)-1].GetIndex()
+			}
+			record := consensus.Record{State: logged.State, Entries: logged.Entries, Reset: true}
+			require.NoError(t, wal.Create(disktest.Over(slow.fs()), wal.DirIn(slow.dir), record))
+
+			plan := slow.plan()
+			require.Len(t, plan.Lost, 1)
+			require.Equal(t, whole.state.Target, plan.Lost[0].BackTo)
+			slow.promoteAndStart()
+			slow.shows(main, &whole)
+			view := slow.store.View()
+			state, err := view.Ref(reflog.Ref{Database: database, Name: old.name})
+			view.Release()
+			require.NoError(t, err)
+			require.False(t, state.Exists())
+
+			// A write in doubt has a new position, which no client knows.
+			if since := plan.Lost[0].Since; isKnownCommitted {
+				head := slow.store.Head()
+				require.NoError(t, repo.Need{Kept: since - 1}.Check(head))
+				require.ErrorIs(t, repo.Need{Kept: since}.Check(head), repo.ErrStale)
+				require.ErrorIs(t, repo.Need{Kept: since + 2}.Check(head), repo.ErrStale)
+				require.NoError(t, repo.Need{Kept: head.Epoch.Start}.Check(head))
+			}
 		}
-		record := consensus.Record{State: logged.State, Entries: logged.Entries, Reset: true}
-		require.NoError(t, wal.Create(disktest.Over(slow.fs()), wal.DirIn(slow.dir), record))
-
-		plan := slow.plan()
-		require.Len(t, plan.Lost, 1)
-		require.Equal(t, whole.state.Target, plan.Lost[0].BackTo)
-		slow.promoteAndStart()
-		slow.shows(main, &whole)
-		view := slow.store.View()
-		state, err := view.Ref(reflog.Ref{Database: database, Name: old.name})
-		view.Release()
-		require.NoError(t, err)
-		require.False(t, state.Exists())
-
-		// A write in doubt has a new position, which no client knows.
-		if since := plan.Lost[0].Since; isKnownCommitted {
-			head := slow.store.Head()
-			require.NoError(t, repo.Need{Kept: since - 1}.Check(head))
-			require.ErrorIs(t, repo.Need{Kept: since}.Check(head), repo.ErrStale)
-			require.ErrorIs(t, repo.Need{Kept: since + 2}.Check(head), repo.ErrStale)
-			require.NoError(t, repo.Need{Kept: head.Epoch.Start}.Check(head))
-		}
-	}
+	})
 }
 
 func TestAPromotionUsesWhatDamageHasLeftOfTheRaftLog(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, nil)
-	n := r.nodes[0]
-	before := n.create("before", small)
-	n.create("damaged", small)
-	after := n.create("after", small)
-	n.stop()
-	n.damageRecord("damaged")
-	require.Contains(t, n.plan().Damage, "damaged")
-	n.promoteAndStart()
-	n.shows(before)
-	view := n.store.View()
-	defer view.Release()
-	state, err := view.Ref(reflog.Ref{Database: database, Name: after.name})
-	require.NoError(t, err)
-	require.Equal(t, after.state.Target, state.Target)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, nil)
+		n := r.nodes[0]
+		before := n.create("before", small)
+		n.create("damaged", small)
+		after := n.create("after", small)
+		n.stop()
+		n.damageRecord("damaged")
+		require.Contains(t, n.plan().Damage, "damaged")
+		n.promoteAndStart()
+		n.shows(before)
+		view := n.store.View()
+		defer view.Release()
+		state, err := view.Ref(reflog.Ref{Database: database, Name: after.name})
+		require.NoError(t, err)
+		require.Equal(t, after.state.Target, state.Target)
+	})
 }
 
 func TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite(t *testing.T) {
 	t.Parallel()
-	leader, main, committed := inDoubt(t)
-	var mu sync.Mutex
-	var crashes []*vfs.MemFS
-	disk := leader.disk
-	watched := disktest.Over(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpRename {
-			mu.Lock()
-			defer mu.Unlock()
-			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{}))
-		}
-		return nil
-	})))
-	st, err := store.Open(store.Options{
-		Dir: leader.dir, FS: watched, Cluster: leader.credentials.Cluster, Format: chunktest.Format{},
-		KeepHistory: true, Logger: leader.logger(),
-	})
-	require.NoError(t, err)
-	opts := leader.promoteOptions(st)
-	opts.FS = watched
-	_, err = promotion.Promote(t.Context(), opts)
-	require.NoError(t, errors.Join(err, st.Close()))
+	synctest.Test(t, func(t *testing.T) {
+		leader, main, committed := inDoubt(t)
+		var mu sync.Mutex
+		var crashes []*vfs.MemFS
+		disk := leader.disk
+		watched := disktest.Over(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpRename {
+				mu.Lock()
+				defer mu.Unlock()
+				crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		})))
+		st, err := store.Open(store.Options{
+			Dir: leader.dir, FS: watched, Cluster: leader.credentials.Cluster, Format: chunktest.Format{},
+			KeepHistory: true, Logger: leader.logger(),
+		})
+		require.NoError(t, err)
+		opts := leader.promoteOptions(st)
+		opts.FS = watched
+		_, err = promotion.Promote(t.Context(), opts)
+		require.NoError(t, errors.Join(err, st.Close()))
 
-	for _, leader.disk = range crashes {
-		st := leader.openStore()
-		if st.Head().Epoch.Number != 0 {
-			require.ErrorIs(t, promotion.CheckFinished(t.Context(), st, status.Relay), promotion.ErrHalfDone)
+		for _, leader.disk = range crashes {
+			st := leader.openStore()
+			if st.Head().Epoch.Number != 0 {
+				require.ErrorIs(t, promotion.CheckFinished(t.Context(), st, status.Relay), promotion.ErrHalfDone)
+			}
+			require.NoError(t, st.Close())
+			leader.promoteAndStart()
+			leader.shows(main)
+			require.Equal(t, committed, leader.store.Head().Holes()[0].After)
+			leader.stop()
 		}
-		require.NoError(t, st.Close())
-		leader.promoteAndStart()
-		leader.shows(main)
-		require.Equal(t, committed, leader.store.Head().Holes()[0].After)
-		leader.stop()
-	}
+	})
 }
 
 func TestAVoterThatOnlyLagsDoesNotSayThatThereIsNoQuorum(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	others[0].full.Store(true)
-	main := leader.create("main", small)
-	r.await("the voter to fall behind", func() bool {
-		leader.edit(main, 1)
-		return others[0].Status().State == status.Stale
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		others[0].full.Store(true)
+		main := leader.create("main", small)
+		r.await("the voter to fall behind", func() bool {
+			leader.edit(main, 1)
+			return others[0].Status().State == status.Stale
+		})
+		r.await("it to say why", func() bool { return kinds(others[0].Status().Problems)[0] == status.Behind })
+		others[0].full.Store(false)
 	})
-	r.await("it to say why", func() bool { return kinds(others[0].Status().Problems)[0] == status.Behind })
-	others[0].full.Store(false)
 }
 
 func TestThePlanSaysThatAFirstCopyIsUnfinished(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, nil)
-	lost, heir := r.nodes[0], r.addNode()
-	lost.create("main", small)
-	records, err := lost.store.Records(0, 1<<20)
-	require.NoError(t, err)
-	view, st := lost.store.View(), heir.openStore()
-	defer view.Release()
-	require.NoError(t, st.Replace(t.Context(), view.Head(), time.Time{}, view.All(), nil, nil))
-	require.NoError(t, errors.Join(st.Prepend(t.Context(), records, nil), st.Close()))
-	plan := heir.plan()
-	require.NotZero(t, plan.Lost[0].Since, "its log reaches back to where the ref was made")
-	require.True(t, plan.Unfinished)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, nil)
+		lost, heir := r.nodes[0], r.addNode()
+		lost.create("main", small)
+		records, err := lost.store.Records(0, 1<<20)
+		require.NoError(t, err)
+		view, st := lost.store.View(), heir.openStore()
+		defer view.Release()
+		require.NoError(t, st.Replace(t.Context(), view.Head(), time.Time{}, view.All(), nil, nil))
+		require.NoError(t, errors.Join(st.Prepend(t.Context(), records, nil), st.Close()))
+		plan := heir.plan()
+		require.NotZero(t, plan.Lost[0].Since, "its log reaches back to where the ref was made")
+		require.True(t, plan.Unfinished)
+	})
 }

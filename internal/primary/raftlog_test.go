@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -28,30 +29,34 @@ func (n *node) damageRecord(text string) {
 
 func TestDamageToAnAppliedRecordCostsALoneVoterNothing(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, nil)
-	n := r.nodes[0]
-	old := n.create("long-ago", small)
-	require.NoError(t, n.store.Sync(t.Context()))
-	main := n.create("main", small)
-	n.edit(main, 3)
-	n.stop()
-	n.damageRecord("long-ago")
-	n.start()
-	r.agree(old, main)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, nil)
+		n := r.nodes[0]
+		old := n.create("long-ago", small)
+		require.NoError(t, n.store.Sync(t.Context()))
+		main := n.create("main", small)
+		n.edit(main, 3)
+		n.stop()
+		n.damageRecord("long-ago")
+		n.start()
+		r.agree(old, main)
+	})
 }
 
 func TestAStoppedVoterCollectsNothingWhileItsRaftLogHasWrites(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, nil)
-	n := r.nodes[0]
-	main := n.create("main", big)
-	n.stop()
-	st := n.openStore()
-	require.Zero(t, st.Head().Position, "only the Raft log has the entry")
-	require.NoError(t, errors.Join(machine.SpareForRaftLog(st, disktest.Over(n.fs()), n.dir)))
-	_, err := st.Collect(t.Context(), store.CollectOptions{Full: true})
-	require.ErrorContains(t, err, "Raft log")
-	require.NoError(t, st.Close())
-	n.start()
-	r.agree(main)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, nil)
+		n := r.nodes[0]
+		main := n.create("main", big)
+		n.stop()
+		st := n.openStore()
+		require.Zero(t, st.Head().Position, "only the Raft log has the entry")
+		require.NoError(t, errors.Join(machine.SpareForRaftLog(st, disktest.Over(n.fs()), n.dir)))
+		_, err := st.Collect(t.Context(), store.CollectOptions{Full: true})
+		require.ErrorContains(t, err, "Raft log")
+		require.NoError(t, st.Close())
+		n.start()
+		r.agree(main)
+	})
 }

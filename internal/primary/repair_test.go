@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,20 +39,22 @@ func TestAVoterAnswersWhileItRepairsWhatAWriteBuildsOn(t *testing.T) {
 	for _, role := range []string{"follower", "leader"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 3, nil)
-			damaged, writer, absent := r.nodes[0], r.nodes[1], r.nodes[2]
-			main := writer.create("main", small)
-			r.agree(main)
-			var tries atomic.Int64
-			damaged.restartDamaged(func() bool { return tries.Add(1) > 3 })
-			r.awaitReady(r.nodes...)
-			leader := map[string]*node{"follower": writer, "leader": damaged}[role]
-			r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
-			absent.stop()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, nil)
+				damaged, writer, absent := r.nodes[0], r.nodes[1], r.nodes[2]
+				main := writer.create("main", small)
+				r.agree(main)
+				var tries atomic.Int64
+				damaged.restartDamaged(func() bool { return tries.Add(1) > 3 })
+				r.awaitReady(r.nodes...)
+				leader := map[string]*node{"follower": writer, "leader": damaged}[role]
+				r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
+				absent.stop()
 
-			writer.edit(main, 1)
-			require.Greater(t, tries.Load(), int64(3))
-			r.agree(main)
+				writer.edit(main, 1)
+				require.Greater(t, tries.Load(), int64(3))
+				r.agree(main)
+			})
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,36 +20,38 @@ import (
 // chained and watched writes, a decision, and two writes for another voter, of which one names a term that had ended.
 func TestARaftLogOfDb34dfcGivesTheSameEntries(t *testing.T) {
 	t.Parallel()
-	const head = "021062d8d85525062aaaf76e4973050abe5d68a7d19fdd2d7e98f13853ececb9"
-	r := newRig(t, 3, nil)
-	for _, n := range r.nodes {
-		n.stop()
-		n.disk = emptyDisk()
-		st := n.openStore()
-		require.NoError(t, bootstrap(t.Context(), st, disktest.Over(n.fs()), n.dir, r.voters()))
-		require.NoError(t, st.Close())
+	synctest.Test(t, func(t *testing.T) {
+		const head = "021062d8d85525062aaaf76e4973050abe5d68a7d19fdd2d7e98f13853ececb9"
+		r := newRig(t, 3, nil)
+		for _, n := range r.nodes {
+			n.stop()
+			n.disk = emptyDisk()
+			st := n.openStore()
+			require.NoError(t, bootstrap(t.Context(), st, disktest.Over(n.fs()), n.dir, r.voters()))
+			require.NoError(t, st.Close())
 
-		packed, err := os.Open("testdata/db34dfc.raft.gz")
-		require.NoError(t, err)
-		log, err := gzip.NewReader(packed)
-		require.NoError(t, err)
-		file, err := n.disk.Create(filepath.Join(wal.DirIn(n.dir), "000000000001.raft"), "")
-		require.NoError(t, err)
-		_, err = io.Copy(file, log)
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-		require.NoError(t, packed.Close())
-	}
-	for _, n := range r.nodes {
-		n.start()
-	}
-	r.awaitReady(r.nodes...)
+			packed, err := os.Open("testdata/db34dfc.raft.gz")
+			require.NoError(t, err)
+			log, err := gzip.NewReader(packed)
+			require.NoError(t, err)
+			file, err := n.disk.Create(filepath.Join(wal.DirIn(n.dir), "000000000001.raft"), "")
+			require.NoError(t, err)
+			_, err = io.Copy(file, log)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+			require.NoError(t, packed.Close())
+		}
+		for _, n := range r.nodes {
+			n.start()
+		}
+		r.awaitReady(r.nodes...)
 
-	var want reflog.Hash
-	require.NoError(t, want.UnmarshalText([]byte(head)))
-	n := r.nodes[0]
-	hash, _ := n.store.HashAt(10)
-	require.Equal(t, want, hash)
-	require.EqualValues(t, 6, n.Counters().Counter(repo.CounterName{Database: database, Table: "t"}).Next)
-	r.agree(n.create("after", small))
+		var want reflog.Hash
+		require.NoError(t, want.UnmarshalText([]byte(head)))
+		n := r.nodes[0]
+		hash, _ := n.store.HashAt(10)
+		require.Equal(t, want, hash)
+		require.EqualValues(t, 6, n.Counters().Counter(repo.CounterName{Database: database, Table: "t"}).Next)
+		r.agree(n.create("after", small))
+	})
 }

@@ -3,6 +3,7 @@ package primary
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,63 +16,67 @@ import (
 
 func TestTheLongerHistoryGivesWayToATightDisk(t *testing.T) {
 	t.Parallel()
-	var tight atomic.Value
-	r := newRig(t, 3, func(opts *Options) {
-		opts.MinHistory = 0
-		opts.Describe = func(n *status.Node) { n.RoomyHistory, n.Tight = time.Hour, tight.Load() == n.Name }
-	})
-	leader, others := r.roles()
-	follower, err := leader.join("r1", 1, "here")
-	require.NoError(t, err)
-	main := leader.create("main", small)
-	var floor reflog.Position
-	for _, name := range []string{"r1", leader.voter.Name, others[0].voter.Name} {
-		leader.edit(main, 2)
-		follower.Durable = leader.store.Head().Position
-		uptime := leader.seat.roster().Uptime
-		r.await("time to pass", func() bool {
-			follower.tell(leader)
-			return leader.seat.roster().Uptime > uptime+time.Second/2
+	synctest.Test(t, func(t *testing.T) {
+		var tight atomic.Value
+		r := newRig(t, 3, func(opts *Options) {
+			opts.MinHistory = 0
+			opts.Describe = func(n *status.Node) { n.RoomyHistory, n.Tight = time.Hour, tight.Load() == n.Name }
 		})
-		require.Equal(t, floor, leader.floor())
+		leader, others := r.roles()
+		follower, err := leader.join("r1", 1, "here")
+		require.NoError(t, err)
+		main := leader.create("main", small)
+		var floor reflog.Position
+		for _, name := range []string{"r1", leader.voter.Name, others[0].voter.Name} {
+			leader.edit(main, 2)
+			follower.Durable = leader.store.Head().Position
+			uptime := leader.seat.roster().Uptime
+			r.await("time to pass", func() bool {
+				follower.tell(leader)
+				return leader.seat.roster().Uptime > uptime+time.Second/2
+			})
+			require.Equal(t, floor, leader.floor())
 
-		tight.Store(name)
-		follower.Status.Tight, floor = name == "r1", follower.Durable
-		r.await("room for "+name, func() bool { follower.tell(leader); return leader.floor() == floor })
-		tight.Store("")
-		follower.Status.Tight = false
-		follower.tell(leader)
-		r.await("the leader to hear of it", func() bool { return leader.leadership.roomyHistory() > 0 })
-	}
+			tight.Store(name)
+			follower.Status.Tight, floor = name == "r1", follower.Durable
+			r.await("room for "+name, func() bool { follower.tell(leader); return leader.floor() == floor })
+			tight.Store("")
+			follower.Status.Tight = false
+			follower.tell(leader)
+			r.await("the leader to hear of it", func() bool { return leader.leadership.roomyHistory() > 0 })
+		}
+	})
 }
 
 func TestATightDiskTakesADayOfHistoryAtATime(t *testing.T) {
 	t.Parallel()
-	var tight atomic.Bool
-	r := newRig(t, 1, func(opts *Options) {
-		opts.MinHistory = 0
-		opts.Describe = func(n *status.Node) { n.RoomyHistory, n.Tight = 7*day, tight.Load() }
-	})
-	n := r.nodes[0]
-	main := n.create("main", small)
-	oldest := n.store.Head().Position
-	for range 5 {
-		for _, elapsed := range []time.Duration{0, day + time.Hour} {
-			progress := roster.Progress{Limits: roster.Limits{MinHistory: 7 * day}, Elapsed: elapsed}
-			require.NoError(t, n.seat.order(t.Context(), command.Order{Progress: &progress}).Err)
+	synctest.Test(t, func(t *testing.T) {
+		var tight atomic.Bool
+		r := newRig(t, 1, func(opts *Options) {
+			opts.MinHistory = 0
+			opts.Describe = func(n *status.Node) { n.RoomyHistory, n.Tight = 7*day, tight.Load() }
+		})
+		n := r.nodes[0]
+		main := n.create("main", small)
+		oldest := n.store.Head().Position
+		for range 5 {
+			for _, elapsed := range []time.Duration{0, day + time.Hour} {
+				progress := roster.Progress{Limits: roster.Limits{MinHistory: 7 * day}, Elapsed: elapsed}
+				require.NoError(t, n.seat.order(t.Context(), command.Order{Progress: &progress}).Err)
+			}
+			n.edit(main, 1)
 		}
-		n.edit(main, 1)
-	}
-	tight.Store(true)
-	r.await("the floor to rise", func() bool { return n.floor() > 0 })
-	uptime := n.seat.roster().Uptime
-	r.await("time to pass", func() bool { return n.seat.roster().Uptime > uptime+time.Second/2 })
-	require.Equal(t, oldest, n.floor())
+		tight.Store(true)
+		r.await("the floor to rise", func() bool { return n.floor() > 0 })
+		uptime := n.seat.roster().Uptime
+		r.await("time to pass", func() bool { return n.seat.roster().Uptime > uptime+time.Second/2 })
+		require.Equal(t, oldest, n.floor())
 
-	n.stop()
-	n.start()
-	r.await("time to pass in a new term", func() bool { return n.seat.roster().Uptime > uptime+2*time.Second })
-	require.Equal(t, oldest, n.floor(), "the last leader has just taken a step")
+		n.stop()
+		n.start()
+		r.await("time to pass in a new term", func() bool { return n.seat.roster().Uptime > uptime+2*time.Second })
+		require.Equal(t, oldest, n.floor(), "the last leader has just taken a step")
+	})
 }
 
 func TestHistoryShortensForAsLongAsADiskIsTight(t *testing.T) {

@@ -25,13 +25,13 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 const (
@@ -42,9 +42,11 @@ const (
 
 var small = chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 256}
 
-// rig is a group over real sockets and stores. Its disks are in memory, so that they can lose power or be copied.
+// rig is a group with real stores and TLS. Its disks are in memory, so that they can lose power or be copied. So is its
+// network, so that a test can run inside synctest.Test, as each should unless it is about real time or real sockets.
 type rig struct {
 	testing.TB
+	network   faultnet.Network
 	authority peertest.Cluster
 	graph     *chunktest.Graph
 	nodes     []*node
@@ -80,7 +82,11 @@ type node struct {
 }
 
 func newRig(t testing.TB, voters int, configure func(*Options)) *rig {
-	r := &rig{TB: t, configure: configure}
+	return newRigOn(t, new(faultnet.Memory), voters, configure)
+}
+
+func newRigOn(t testing.TB, network faultnet.Network, voters int, configure func(*Options)) *rig {
+	r := &rig{TB: t, network: network, configure: configure}
 	r.found(voters)
 	return r
 }
@@ -104,7 +110,7 @@ func (r *rig) found(voters int) {
 }
 
 func (r *rig) addNode() *node {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := r.network.Listen()
 	require.NoError(r, err)
 	n := &node{rig: r, dir: "/data", disk: vfs.NewCrashableMem(), stopRun: func() {}}
 	if r.realDisk {
@@ -112,6 +118,7 @@ func (r *rig) addNode() *node {
 	}
 	n.voter = Voter{Name: fmt.Sprintf("p%d", len(r.nodes)+1), Address: socket.Addr().String()}
 	n.credentials = r.authority.Node(r, n.voter.Name, status.Primary)
+	n.credentials.DialSocket = r.network.Dial
 	r.nodes = append(r.nodes, n)
 	go n.accept(socket)
 	r.Cleanup(func() {
@@ -413,6 +420,6 @@ func (c *movedClock) Slewed() time.Duration { return time.Duration(c.slew.Load()
 
 func (c *movedClock) Now() (time.Time, time.Duration) {
 	slewed := c.Slewed()
-	wall, uptime := clocks.System{}.Now()
-	return wall.Add(time.Duration(c.skew.Load()) + slewed), uptime + slewed
+	wall := time.Now().Round(0) // the machine's own boot clock knows nothing of simulated time
+	return wall.Add(time.Duration(c.skew.Load()) + slewed), wall.Sub(time.Unix(0, 0)) + slewed
 }

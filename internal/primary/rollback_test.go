@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,59 +39,61 @@ func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 1, nil)
-			r.keepMilestones()
-			n := r.nodes[0]
-			main := n.create("main", small)
-			var reports []func()
-			for _, name := range c.known {
-				hasLeft := c.leftBefore && (c.lastLeftToo || slices.Contains(c.lagging, name))
-				follower, err := n.join(name, 1, "here")
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 1, nil)
+				r.keepMilestones()
+				n := r.nodes[0]
+				main := n.create("main", small)
+				var reports []func()
+				for _, name := range c.known {
+					hasLeft := c.leftBefore && (c.lastLeftToo || slices.Contains(c.lagging, name))
+					follower, err := n.join(name, 1, "here")
+					require.NoError(t, err)
+					for _, follower.Leaving = range []bool{false, hasLeft} {
+						r.await("the roster to say whether it is in step", func() bool {
+							follower.tell(n)
+							return n.seat.roster().Traits[name].InStep != follower.Leaving
+						})
+					}
+					follower.Leaving = false
+					reports = append(reports, func() { follower.tell(n) })
+				}
+				n.stop()
+				disk, memory := n.copyDisk(), n.places.Recall()
+				file, err := os.ReadFile(n.places.File)
 				require.NoError(t, err)
-				for _, follower.Leaving = range []bool{false, hasLeft} {
-					r.await("the roster to say whether it is in step", func() bool {
-						follower.tell(n)
-						return n.seat.roster().Traits[name].InStep != follower.Leaving
-					})
-				}
-				follower.Leaving = false
-				reports = append(reports, func() { follower.tell(n) })
-			}
-			n.stop()
-			disk, memory := n.copyDisk(), n.places.Recall()
-			file, err := os.ReadFile(n.places.File)
-			require.NoError(t, err)
-			n.start()
-			n.edit(main, 1)
-			confirmed := n.store.Head().Position
+				n.start()
+				n.edit(main, 1)
+				confirmed := n.store.Head().Position
 
-			n.stop()
-			require.NoError(t, errors.Join(os.WriteFile(n.places.File, file, 0o600), n.places.Remember(memory)))
-			if !c.withMemory {
-				n.places.Memory.Remove()
-			}
-			n.restartFrom(disk)
-			var proven reflog.Mark
-			patience := 4 * readPatience
-			if c.bug == "" { // it is all used up
-				patience = 2 * hearingPatience
-			}
-			brief, cancel := context.WithTimeout(t.Context(), patience)
-			defer cancel()
-			for err = errStopping; err != nil && brief.Err() == nil; proven, err = n.Prove(brief) {
-				r.roles()
-				for _, report := range reports[:len(c.lagging)] {
-					report()
+				n.stop()
+				require.NoError(t, errors.Join(os.WriteFile(n.places.File, file, 0o600), n.places.Remember(memory)))
+				if !c.withMemory {
+					n.places.Memory.Remove()
 				}
-			}
-			provesNothingOld := func(t require.TestingT) {
-				require.True(t, err != nil || proven.Position >= confirmed, "it proves an old state")
-			}
-			if c.bug == "" {
-				provesNothingOld(t)
-			} else {
-				knownbug.Open(t, c.bug, "it proves an old state", provesNothingOld)
-			}
+				n.restartFrom(disk)
+				var proven reflog.Mark
+				patience := 4 * readPatience
+				if c.bug == "" { // it is all used up
+					patience = 2 * hearingPatience
+				}
+				brief, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				for err = errStopping; err != nil && brief.Err() == nil; proven, err = n.Prove(brief) {
+					r.roles()
+					for _, report := range reports[:len(c.lagging)] {
+						report()
+					}
+				}
+				provesNothingOld := func(t require.TestingT) {
+					require.True(t, err != nil || proven.Position >= confirmed, "it proves an old state")
+				}
+				if c.bug == "" {
+					provesNothingOld(t)
+				} else {
+					knownbug.Open(t, c.bug, "it proves an old state", provesNothingOld)
+				}
+			})
 		})
 	}
 }

@@ -16,10 +16,11 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
+// The sockets are real, since what waits in their buffers decides when the others hear of the entry.
 func TestSoundVotersAnswerWhileANarrowLeaderSendsAHugeEntry(t *testing.T) {
 	t.Parallel()
 	linksFrom := map[string][]*faultnet.Proxy{}
-	r := newRig(t, 3, func(opts *Options) {
+	r := newRigOn(t, faultnet.Loopback{}, 3, func(opts *Options) {
 		for i, other := range opts.Peers {
 			if other.Name != opts.Self.Name {
 				link, err := faultnet.Listen(other.Address)

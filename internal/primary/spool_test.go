@@ -3,6 +3,7 @@ package primary
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -47,22 +48,24 @@ func TestASpoolIsBoundedAndRefusesDamage(t *testing.T) {
 
 func TestASpoolIsAppliedOnlyAsFarAsThereIsRoom(t *testing.T) {
 	t.Parallel()
-	n := newRig(t, 1, nil).nodes[0]
-	n.stop()
-	a, at := n.applier, n.machine.Checkpoint()
-	a.rooms = room.NewWatch(n.voter.Name) // which allows nothing yet
+	synctest.Test(t, func(t *testing.T) {
+		n := newRig(t, 1, nil).nodes[0]
+		n.stop()
+		a, at := n.applier, n.machine.Checkpoint()
+		a.rooms = room.NewWatch(n.voter.Name) // which allows nothing yet
 
-	const idSize = 16
-	write := append(make([]byte, idSize), (&command.Write{Proposal: &reflog.Proposal{Database: database}, Bundle: []byte("chunks")}).Encode()...)
-	batch, err := (&consensus.Message{Group: at.Group, Raft: &pb.Message{
-		Type: new(pb.MsgApp), Term: &at.Applied.Term, Index: &at.Applied.Index,
-		Entries: []*pb.Entry{{Term: &at.Applied.Term, Index: new(at.Applied.Index + 1), Data: write}},
-	}}).Append(nil)
-	require.NoError(t, err)
-	disk := make(smallDisk, 0, len(batch))
-	s := &spool{bytes: &disk, waiting: make(chan spooled, 1)}
-	require.NoError(t, s.put(batch))
+		const idSize = 16
+		write := append(make([]byte, idSize), (&command.Write{Proposal: &reflog.Proposal{Database: database}, Bundle: []byte("chunks")}).Encode()...)
+		batch, err := (&consensus.Message{Group: at.Group, Raft: &pb.Message{
+			Type: new(pb.MsgApp), Term: &at.Applied.Term, Index: &at.Applied.Index,
+			Entries: []*pb.Entry{{Term: &at.Applied.Term, Index: new(at.Applied.Index + 1), Data: write}},
+		}}).Append(nil)
+		require.NoError(t, err)
+		disk := make(smallDisk, 0, len(batch))
+		s := &spool{bytes: &disk, waiting: make(chan spooled, 1)}
+		require.NoError(t, s.put(batch))
 
-	require.ErrorIs(t, a.applySpool(t.Context(), s), syscall.ENOSPC)
-	require.Equal(t, at, n.machine.Checkpoint())
+		require.ErrorIs(t, a.applySpool(t.Context(), s), syscall.ENOSPC)
+		require.Equal(t, at, n.machine.Checkpoint())
+	})
 }

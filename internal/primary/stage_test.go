@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,39 +23,43 @@ func (c *emptyCache) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 
 func TestChunksThatFitInARecordAreNotPackedForEachRoundOfCatchingUp(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, nil)
-	leader, _ := r.roles()
-	main := leader.create("main", small)
-	edit := r.graph.Edit(main.state.Target)
-	stage, move, cache := leader.stageOf(edit), moveOf(main, edit.Root), new(emptyCache)
-	stage.(repo.Consulting).Consult(cache)
-	require.NoError(t, stage.SendAhead(t.Context(), move))
-	require.NotZero(t, cache.asked.Swap(0))
-	require.NoError(t, stage.SendAhead(t.Context(), move))
-	require.Zero(t, cache.asked.Load())
-	_, err := leader.Submit(t.Context(), move, stage)
-	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, nil)
+		leader, _ := r.roles()
+		main := leader.create("main", small)
+		edit := r.graph.Edit(main.state.Target)
+		stage, move, cache := leader.stageOf(edit), moveOf(main, edit.Root), new(emptyCache)
+		stage.(repo.Consulting).Consult(cache)
+		require.NoError(t, stage.SendAhead(t.Context(), move))
+		require.NotZero(t, cache.asked.Swap(0))
+		require.NoError(t, stage.SendAhead(t.Context(), move))
+		require.Zero(t, cache.asked.Load())
+		_, err := leader.Submit(t.Context(), move, stage)
+		require.NoError(t, err)
+	})
 }
 
 // A big write that has caught up with its branch has a record with a patch and references.
 func TestAWriteLandsWithALongPatchOnTopOfItsShipment(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, _ := r.roles()
-	main := leader.create("main", small)
-	shipped := r.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 20, LeafSize: 4000})
-	staged := leader.stageOf(shipped)
-	require.NoError(t, staged.SendAhead(t.Context(), moveOf(main, shipped.Root)))
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, _ := r.roles()
+		main := leader.create("main", small)
+		shipped := r.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 20, LeafSize: 4000})
+		staged := leader.stageOf(shipped)
+		require.NoError(t, staged.SendAhead(t.Context(), moveOf(main, shipped.Root)))
 
-	rest := r.graph.Tree(small)
-	top := chunktest.New(nil, shipped.Root, rest.Root)
-	for _, c := range append(rest.Chunks, top) {
-		_, err := staged.Put(t.Context(), c.Data)
+		rest := r.graph.Tree(small)
+		top := chunktest.New(nil, shipped.Root, rest.Root)
+		for _, c := range append(rest.Chunks, top) {
+			_, err := staged.Put(t.Context(), c.Data)
+			require.NoError(t, err)
+		}
+		_, err := leader.Submit(t.Context(), moveOf(main, top.Addr), staged)
 		require.NoError(t, err)
-	}
-	_, err := leader.Submit(t.Context(), moveOf(main, top.Addr), staged)
-	require.NoError(t, err)
-	require.Len(t, staged.(*stage).shipped, 1)
-	main.state.Target = top.Addr
-	r.agree(main)
+		require.Len(t, staged.(*stage).shipped, 1)
+		main.state.Target = top.Addr
+		r.agree(main)
+	})
 }
