@@ -17,7 +17,7 @@ CLUSTERS = $(call packages,./test/faults)
 CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
-.PHONY: build test test-simulated test-timed test-busy test-thresholds test-faults test-clocks race planted soak demo release clean
+.PHONY: build test test-simulated test-timed test-busy test-thresholds test-faults test-clocks race race-timed race-simulated planted soak demo release clean
 .PHONY: lint lint-format lint-vet lint-golangci
 
 build:
@@ -48,9 +48,16 @@ test-clocks:
 
 # The race detector needs a C compiler. By default it maps its shadow of each big allocation afresh, and with many tests
 # at once the page faults stall the whole process for seconds.
-race: export GORACE = clear_shadow_mmap_threshold=1073741824
+race-timed race-simulated: export GORACE = clear_shadow_mmap_threshold=1073741824
 race:
-	@$(SUITE) -runtime race -p $(AT_ONCE) $(FLAGS) $(CORE) -- -test.parallel=$(AT_ONCE) $(ARGS)
+	@$(MAKE) --no-print-directory -j1 -k race-timed race-simulated
+
+race-timed:
+	@$(SUITE) -runtime race -real-time -p $(AT_ONCE) $(FLAGS) $(CORE) -- -test.parallel=$(AT_ONCE) $(ARGS)
+
+# These cannot starve, so they take all cores.
+race-simulated:
+	@$(SUITE) -runtime race -simulated $(FLAGS) $(CORE) -- -test.parallel=2 $(ARGS)
 
 planted:
 	@$(REAL) -timeout 60m ./test/planted -- -plant $(PLANT) $(ARGS)

@@ -30,14 +30,15 @@ import (
 var (
 	goRuntime = flag.String("runtime", string(harness.Ordered),
 		"ordered runs the simulated tests, each in a process of its own; ordinary and race run all tests")
-	realTime  = flag.Bool("real-time", false, "leave out the simulated tests")
-	order     = flag.Uint64("order", 0, "the order and the property tests' seed, if not the hash of the sources")
-	run       = flag.String("run", "", "the tests to run, as for go test")
-	atOnce    = flag.Int("p", runtime.NumCPU(), "how many processes run at once")
-	timeout   = flag.Duration("timeout", 30*time.Minute, "how long each process may take")
-	verbose   = flag.Bool("v", false, "print what passing tests say too, and the traces")
-	lowered   = flag.Bool("low-thresholds", false, "treat the smallest writes and merges as large ones")
-	buildOnly = flag.Bool("build-only", false, "fill $"+harness.ProgramsVariable+", and run nothing")
+	realTime      = flag.Bool("real-time", false, "leave out the simulated tests")
+	onlySimulated = flag.Bool("simulated", false, "run the tests that the ordered runtime would, in any runtime")
+	order         = flag.Uint64("order", 0, "the order and the property tests' seed, if not the hash of the sources")
+	run           = flag.String("run", "", "the tests to run, as for go test")
+	atOnce        = flag.Int("p", runtime.NumCPU(), "how many processes run at once")
+	timeout       = flag.Duration("timeout", 30*time.Minute, "how long each process may take")
+	verbose       = flag.Bool("v", false, "print what passing tests say too, and the traces")
+	lowered       = flag.Bool("low-thresholds", false, "treat the smallest writes and merges as large ones")
+	buildOnly     = flag.Bool("build-only", false, "fill $"+harness.ProgramsVariable+", and run nothing")
 )
 
 func main() {

@@ -14,7 +14,7 @@ import (
 //go:embed orders.txt
 var keptOrders string
 
-// plan builds the programs, and returns a job for each package, or in the ordered runtime for each simulated test.
+// plan builds the programs, and returns a job for each package, or for each simulated test if only those are to run.
 func plan(builder harness.Builder, kind harness.Runtime, template harness.Job, patterns []string) ([]harness.Job, error) {
 	packages, err := harness.Packages(builder.Root, patterns...)
 	if err != nil {
@@ -26,7 +26,8 @@ func plan(builder harness.Builder, kind harness.Runtime, template harness.Job, p
 			return nil, err
 		}
 	}
-	if kind == harness.Ordered {
+	isSplit := kind == harness.Ordered || *onlySimulated
+	if isSplit {
 		packages = slices.DeleteFunc(packages, func(pkg string) bool { return len(simulated[pkg]) == 0 })
 	}
 	programs, err := builder.Tests(kind, packages...)
@@ -37,7 +38,7 @@ func plan(builder harness.Builder, kind harness.Runtime, template harness.Job, p
 	for _, program := range programs {
 		job := template
 		job.Program = program
-		if kind != harness.Ordered {
+		if !isSplit {
 			if *realTime && len(simulated[job.Package]) > 0 {
 				job.Skip = harness.Exactly(simulated[job.Package]...)
 			}
@@ -49,7 +50,7 @@ func plan(builder harness.Builder, kind harness.Runtime, template harness.Job, p
 			return nil, err
 		}
 		jobs = append(jobs, each...)
-		if job.Run == "" {
+		if job.Run == "" && kind == harness.Ordered {
 			kept, err := keptCases(keptOrders, job, simulated[job.Package])
 			if err != nil {
 				return nil, err
