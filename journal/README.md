@@ -87,6 +87,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [show-first](show-first.md): entries show before their chunks are made; eager against on demand
 - [upkeep-of-many-chunks](upkeep-of-many-chunks.md): a start, `verify` and collection, up to 30 million chunks
 - [a-crew-for-bursts](a-crew-for-bursts.md): how short bursts of work are shared among cores
+- [a-follower-does-less](a-follower-does-less.md): the flush in lanes, where a follower's CPU goes, and why reading back was slow
 
 ## SQL and Dolt
 
