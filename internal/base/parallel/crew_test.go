@@ -74,20 +74,42 @@ func TestAThreadTakesUpTheCoresThatItsProcessIsGivenWhileItSleeps(t *testing.T) 
 	try = func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		if unix.Gettid() == mainThread {
+		thread := unix.Gettid()
+		if thread == mainThread {
 			others.Go(try)
 			others.Wait()
 			return
 		}
 		for i, given := range []unix.CPUSet{fewer, all} {
-			free := confineTo(cores[i])
-			assert.Equal(t, cores[i], presentCore())
-			assert.NoError(t, unix.SchedSetaffinity(mainThread, &given))
-			free()
-			assert.Equal(t, given, affinity(unix.Gettid()))
+			assert.NoError(t, unix.SchedSetaffinity(thread, &all))
+			b := &bed{core: cores[i]}
+			var ringer sync.WaitGroup
+			ringer.Go(func() {
+				var only unix.CPUSet
+				only.Set(b.core)
+				assert.Eventually(t, func() bool { return affinity(thread) == only }, time.Minute, time.Millisecond)
+				assert.NoError(t, unix.SchedSetaffinity(mainThread, &given))
+				b.ring()
+			})
+			b.await()
+			ringer.Wait()
+			assert.Equal(t, given, affinity(thread))
 		}
 	}
 	try()
+}
+
+func TestAHandThatBeginsLateRests(t *testing.T) {
+	h, worked := new(hand), make(chan struct{})
+	longAgo := time.Since(processStart) - 2*lateAfter
+	for range 2 { // the first call only starts it
+		require.Eventually(t, func() bool { return h.hire(longAgo) }, time.Minute, time.Millisecond)
+		h.give(func() { worked <- struct{}{} }, longAgo)
+		<-worked
+	}
+	require.Eventually(t, func() bool { return !h.busy.Load() }, time.Minute, time.Millisecond)
+	require.False(t, h.hire(longAgo+restFor))
+	require.True(t, h.hire(time.Since(processStart)+restFor))
 }
 
 func TestEachCallGetsACoreHoweverSoonTheFirstHelpersBegin(t *testing.T) {

@@ -36,43 +36,52 @@ func presentCore() int {
 	return int(core)
 }
 
-// confineTo keeps the calling thread on one core until free is called.
-func confineTo(core int) (free func()) {
-	var only unix.CPUSet
-	only.Set(core)
-	allowed := affinity(mainThread)
-	if !allowed.IsSet(core) || unix.Gettid() == mainThread || unix.SchedSetaffinity(0, &only) != nil {
-		return func() {}
-	}
-	return func() { _ = unix.SchedSetaffinity(0, new(affinity(mainThread))) }
+// bed is where one goroutine sleeps, to be woken on a certain core and through the kernel alone. A channel would first wake
+// another thread, to hand it a processor.
+type bed struct {
+	core int
+	rung atomic.Uint32
+	// These are here since sleep has next to no stack.
+	only, allowed unix.CPUSet
 }
-
-// alarm wakes one thread through the kernel alone. A channel would first wake another, to hand it a processor.
-type alarm struct{ rung atomic.Uint32 }
 
 // These are FUTEX_WAIT and FUTEX_WAKE, within one process.
 const futexWait, futexWake = 128, 129
 
-func (a *alarm) ring() {
-	a.rung.Store(1)
-	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&a.rung)), futexWake, 1, 0, 0, 0)
+func (b *bed) ring() {
+	b.rung.Store(1)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rung)), futexWake, 1, 0, 0, 0)
 }
 
 // await returns once for each ring.
-func (a *alarm) await() {
-	for a.rung.Swap(0) == 0 {
-		a.sleep()
+func (b *bed) await() {
+	for b.rung.Swap(0) == 0 {
+		b.only.Set(b.core)
+		b.allowed = affinity(mainThread)
+		b.sleep(b.allowed.IsSet(b.core))
 	}
 }
 
-// sleep gives up the thread's processor at once. An ordinary system call may keep it from all others for 10 ms.
+// sleep first gives up the thread's processor. An ordinary system call may keep it from all others for 10 ms, and so may
+// a move to a core that is busy. Until it asks for a processor again the goroutine keeps its thread, and the runtime runs
+// nothing else there. So it needs no LockOSThread, which would make each later wait cost two wakes.
 //
 //go:nosplit
 //go:norace
 //go:nocheckptr
-func (a *alarm) sleep() {
+func (b *bed) sleep(mayMove bool) {
+	const size = unsafe.Sizeof(b.only)
 	entersyscallblock()
-	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&a.rung)), futexWait, 0, 0, 0, 0)
+	thread, _, _ := syscall.RawSyscall6(unix.SYS_GETTID, 0, 0, 0, 0, 0, 0)
+	moves := mayMove && int(thread) != mainThread
+	if moves {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETAFFINITY, 0, size, uintptr(unsafe.Pointer(&b.only)), 0, 0, 0)
+	}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rung)), futexWait, 0, 0, 0, 0)
+	if moves {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_GETAFFINITY, uintptr(mainThread), size, uintptr(unsafe.Pointer(&b.allowed)), 0, 0, 0)
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETAFFINITY, 0, size, uintptr(unsafe.Pointer(&b.allowed)), 0, 0, 0)
+	}
 	exitsyscall()
 }
 
@@ -83,20 +92,3 @@ func entersyscallblock()
 
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
-
-type coreSet = unix.CPUSet
-
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func (a *alarm) sleepAt(home, all *coreSet) {
-	entersyscallblock()
-	thread, _, _ := syscall.RawSyscall6(unix.SYS_GETTID, 0, 0, 0, 0, 0, 0)
-	if int(thread) != mainThread {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETAFFINITY, 0, unsafe.Sizeof(*home), uintptr(unsafe.Pointer(home)), 0, 0, 0)
-	}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&a.rung)), futexWait, 0, 0, 0, 0)
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_GETAFFINITY, uintptr(mainThread), unsafe.Sizeof(*all), uintptr(unsafe.Pointer(all)), 0, 0, 0)
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_SETAFFINITY, 0, unsafe.Sizeof(*all), uintptr(unsafe.Pointer(all)), 0, 0, 0)
-	exitsyscall()
-}
