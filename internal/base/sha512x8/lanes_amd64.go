@@ -5,6 +5,7 @@ package sha512x8
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"os"
 	"slices"
 	"sync"
 
@@ -54,7 +55,9 @@ func sumInLanes(messages Messages, width int) {
 			h.waiting = append(h.waiting, uint64(len(message))<<numberBits|uint64(i))
 		}
 	}
-	slices.Sort(h.waiting)
+	if !unsorted {
+		slices.Sort(h.waiting)
+	}
 	for h.step() {
 	}
 	h.messages = nil
@@ -62,6 +65,8 @@ func sumInLanes(messages Messages, width int) {
 }
 
 var hashers = sync.Pool{New: func() any { return new(hasher) }}
+
+var unsorted = os.Getenv("UNSORTED") != ""
 
 const numberBits = 40
 
