@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -22,16 +21,7 @@ import (
 )
 
 // Open opens or creates a data directory, and locks it. Names in it that are not the store's are left alone.
-func Open(opts Options) (*Store, error) {
-	l := defaultLimits()
-	if os.Getenv("ONELANE") != "" {
-		l.laneChunks = 1 << 20
-	}
-	if os.Getenv("ROOM") != "" {
-		l.waitingBytes *= 2
-	}
-	return open(opts, l)
-}
+func Open(opts Options) (*Store, error) { return open(opts, defaultLimits()) }
 
 func open(opts Options, limits limits) (*Store, error) {
 	opts.FS, opts.Logger = cmp.Or(opts.FS, disk.System), cmp.Or(opts.Logger, slog.Default())

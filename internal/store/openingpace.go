@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -63,12 +62,13 @@ func (o *opening) help() {
 	}
 }
 
-// hurry has the opening begin at once, and on more cores.
+// hurry has the opening begin at once, and on more cores. So in a backlog the small ones are made side by side, and the
+// opener has only to check them.
 func (o *opening) hurry() {
 	o.pace.hurrying.Do(func() {
 		close(o.pace.hurried)
 		helpers := min(runtime.GOMAXPROCS(0)-1, maxOpeningCores, max(o.size/bytesPerCore, 1))
-		if o.pace.hasOpener.Load() || os.Getenv("AHEAD") == "" {
+		if o.pace.hasOpener.Load() {
 			helpers--
 		}
 		for ; helpers > 0 && o.bundle != nil && !o.isOver.Load(); helpers-- {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"os"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -10,8 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
-
-var each = map[bool]func(int, func(int) error) error{false: parallel.Each, true: parallel.EachInBulk}[os.Getenv("BULK") != ""]
 
 // roundLanes is how many lanes a flush encodes before it writes them. That bounds the records that wait in memory.
 const roundLanes = 16
@@ -106,7 +103,7 @@ func (w *recordWriter) encode(round []plannedRecord) error {
 		l := &w.lanes[round[i].lane]
 		l.records, used = append(l.records, &round[i]), max(used, int(round[i].lane)+1)
 	}
-	return each(used, func(i int) error {
+	return parallel.Each(used, func(i int) error {
 		l := &w.lanes[i]
 		records := l.records
 		defer clear(records)

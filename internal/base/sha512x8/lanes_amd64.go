@@ -5,7 +5,6 @@ package sha512x8
 import (
 	"crypto/sha512"
 	"encoding/binary"
-	"os"
 	"slices"
 	"sync"
 
@@ -55,9 +54,7 @@ func sumInLanes(messages Messages, width int) {
 			h.waiting = append(h.waiting, uint64(len(message))<<numberBits|uint64(i))
 		}
 	}
-	if !unsorted {
-		slices.Sort(h.waiting)
-	}
+	slices.Sort(h.waiting)
 	for h.step() {
 	}
 	h.messages = nil
@@ -65,8 +62,6 @@ func sumInLanes(messages Messages, width int) {
 }
 
 var hashers = sync.Pool{New: func() any { return new(hasher) }}
-
-var unsorted = os.Getenv("UNSORTED") != ""
 
 const numberBits = 40
 
