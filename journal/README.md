@@ -39,6 +39,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [one-link-for-every-size](one-link-for-every-size.md): shipments against one stream, and the third design that won
 - [siblings-in-a-fixed-tree](siblings-in-a-fixed-tree.md): the shapes in which replicas share a shipment
 - [standbys](standbys.md): how a relay gets its short cut back after load or an outage, and what the idle links cost
+- [a-short-cut-in-doubt](a-short-cut-in-doubt.md): racing a short cut that is in doubt, in place of shunning it
 - [what-fits-in-a-record](what-fits-in-a-record.md): which commits travel with their entry, and the sizes that lost
 - [the-wires-share-of-the-tail](the-wires-share-of-the-tail.md): the slow samples traced, and the gauge's ceiling
 - [the-slow-record-was-not-the-wire](the-slow-record-was-not-the-wire.md): the event that headed the tail of real edits
