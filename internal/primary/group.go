@@ -237,7 +237,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	g.leadership = &leadership{
 		surroundings: around, seat: g.seat, links: g.links, routing: g.routing, writer: g.writer,
 		ownStatus: g.Status, opened: time.Now(), reports: make(chan []protocol.Report, reportQueue),
-		goodbyes: make(chan struct{}, 1),
+		goodbyes: make(chan struct{}, 1), joins: newJoinQueue(g.seat),
 	}
 	g.hearing = &hearing{
 		surroundings: around, rooms: g.rooms, seat: g.seat, milestones: g.milestones, routing: g.routing,
@@ -256,6 +256,7 @@ func (g *Group) Run(ctx context.Context) error {
 		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun, g.applier.releaseTail,
 		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
 		handleEach(g.leadership.reports, g.leadership.observe),
+		handleEach(g.leadership.joins.waiting, g.leadership.joins.order),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
 		g.spawn(task)

@@ -30,6 +30,7 @@ type leadership struct {
 	links   *links
 	routing *routing
 	writer  *writer
+	joins   joinQueue
 
 	// opened is where the tracker's clock starts.
 	opened  time.Time
@@ -167,6 +168,9 @@ func (l *leadership) admit(ctx context.Context, join protocol.Join) (uint64, err
 	if err := l.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
 		return 0, err
 	}
+	if err := roster.CheckJoin(join); err != nil { // it would share a command with others
+		return 0, err
+	}
 	join.Provenance = protocol.Provenance{} // the Raft log has no use for it
 	var refusal error
 	err := l.leading(func(t *term) { refusal = t.tracker.Admit(t.roster, join, t.now) })
@@ -174,11 +178,11 @@ func (l *leadership) admit(ctx context.Context, join protocol.Join) (uint64, err
 		return 0, cmp.Or(err, refusal)
 	}
 	earlier, _ := l.seat.roster().Member(join.Name)
-	o := l.seat.order(ctx, command.Order{Join: &command.Join{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
-	if isFirstTry := o.Err == nil && o.Start != earlier.Start; isFirstTry && join.Unbounded && status.Transient(join.Name) {
-		awaitWaiver(ctx, l.store, protocol.Process{Name: join.Name, Start: o.Start})
+	start, err := l.joins.commit(ctx, join)
+	if isFirstTry := err == nil && start != earlier.Start; isFirstTry && join.Unbounded && status.Transient(join.Name) {
+		awaitWaiver(ctx, l.store, protocol.Process{Name: join.Name, Start: start})
 	}
-	return o.Start, o.Err
+	return start, err
 }
 
 // checkProvenance refuses what a relay says in the name of a follower that has not signed it.

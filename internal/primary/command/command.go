@@ -111,9 +111,10 @@ func (w *Write) OldTargets() (addrs []chunk.Addr) {
 
 // Order is any other command. One field is set.
 type Order struct {
-	Join     *Join            `cbor:",omitempty"`
+	Joins    []Join           `cbor:",omitempty"`
 	Progress *roster.Progress `cbor:",omitempty"`
-	// Forget, Readmit and Mirror are only in the Raft logs of earlier releases.
+	// Join, Forget, Readmit and Mirror are only in the Raft logs of earlier releases.
+	Join    *Join                `cbor:",omitempty"`
 	Forget  string               `cbor:",omitempty"`
 	Readmit string               `cbor:",omitempty"`
 	Mirror  *decision.MirrorEdit `cbor:",omitempty"`

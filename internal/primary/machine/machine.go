@@ -48,6 +48,14 @@ type Outcome struct {
 	Err      error
 	// ChunkBytes is the size of the chunks that a write gave the store, which may be far more than its own.
 	ChunkBytes int64
+	// Joins answers those of an order, in turn.
+	Joins []Joined
+}
+
+// Joined is a follower's start number, or why it got none.
+type Joined struct {
+	Start uint64
+	Err   error
 }
 
 // Load takes up the state in a store's notes.
@@ -315,6 +323,12 @@ func (m *Machine) planOrder(s *step, data []byte) error {
 	case o.Join != nil:
 		s.Roster = s.Roster.Clone()
 		s.outcome.Start, s.outcome.Err = s.Roster.Join(o.Join.Join, o.Join.AtLeast)
+	case len(o.Joins) > 0:
+		s.Roster = s.Roster.Clone()
+		for _, join := range o.Joins {
+			start, err := s.Roster.Join(join.Join, join.AtLeast)
+			s.outcome.Joins = append(s.outcome.Joins, Joined{start, err})
+		}
 	case o.Progress != nil:
 		s.Roster = s.Roster.Clone()
 		// The leader may have heard a follower that has since become a voter.

@@ -34,6 +34,9 @@ type Up struct {
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
 	Receipt *Receipt `cbor:",omitempty"`
+	// Obeys is the edition of the follower's rules. It answers an offer that lists forgotten names, or leaves out rules
+	// that the follower lacks.
+	Obeys *Edition `cbor:",omitempty"`
 	// Probe is a reading of the follower's clock. The upstream echoes it in an Offer, which measures the round trip.
 	Probe time.Duration `cbor:",omitempty"`
 	// Far goes with a Probe, and says that the link leads into another region, or is an unused standby. Offers then come
@@ -95,4 +98,6 @@ type Offer struct {
 	CourierHas reflog.Position `cbor:"13,keyasint,omitempty"`
 	// MAC is that of Head, once there has been a promotion. It lets a follower of a rival epoch show Head to its primaries.
 	MAC reflog.MAC `cbor:"14,keyasint,omitempty"`
+	// Abridged says that the route has only the edition of its rules, since the follower has said that it has them.
+	Abridged bool `cbor:"15,keyasint,omitempty"`
 }

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,6 +87,22 @@ func (c NameConflicts) Equal(other NameConflicts) bool {
 	return slices.Equal(c.Superseded, other.Superseded) && slices.Equal(c.Rivals, other.Rivals)
 }
 
+// about returns the conflicts over one name.
+func (c NameConflicts) about(name string) NameConflicts {
+	return NameConflicts{
+		Superseded: named(c.Superseded, name, func(p Process) string { return p.Name }),
+		Rivals:     named(c.Rivals, name, func(r Rival) string { return r.Name }),
+	}
+}
+
+func named[T any](sorted []T, name string, nameOf func(T) string) (found []T) {
+	i, _ := slices.BinarySearchFunc(sorted, name, func(item T, name string) int { return cmp.Compare(nameOf(item), name) })
+	for ; i < len(sorted) && nameOf(sorted[i]) == name; i++ {
+		found = append(found, sorted[i])
+	}
+	return found
+}
+
 // Rival is a process that has asked for a name which another has.
 type Rival struct {
 	Name     string
@@ -111,6 +128,11 @@ func (r Rules) Claim() []byte {
 func (r Rules) Newer(old Rules) bool {
 	return r.Epoch > old.Epoch || r.Epoch == old.Epoch && r.Version > old.Version
 }
+
+// Edition tells one set of Rules from any other.
+type Edition struct{ Epoch, Version uint64 }
+
+func (r Rules) edition() Edition { return Edition{r.Epoch, r.Version} }
 
 // Forgets reports whether name is shut out.
 func (r Rules) Forgets(name string) bool { return r.Forgotten.Has(name) }

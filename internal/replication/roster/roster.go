@@ -160,6 +160,14 @@ func CheckName(name string) error {
 	return nil
 }
 
+// CheckJoin refuses a join that no roster would take.
+func CheckJoin(join protocol.Join) error {
+	if len(join.Place) > MaxName {
+		return fmt.Errorf("the place of %.80q has over %d bytes", join.Name, MaxName)
+	}
+	return CheckName(join.Name)
+}
+
 // enrol returns the member of a name, which it adds if need be.
 func (r *Roster) enrol(name string) (*Member, error) {
 	i, ok := r.index(name)
@@ -184,8 +192,8 @@ func (r *Roster) enrol(name string) (*Member, error) {
 // The number is at least atLeast, if that is below 2^48. Passing a time keeps the numbers rising even if the primary is
 // restored from a backup. Nothing else rests on it.
 func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err error) {
-	if len(join.Place) > MaxName {
-		return 0, fmt.Errorf("the place of %.80q has over %d bytes", join.Name, MaxName)
+	if err := CheckJoin(join); err != nil {
+		return 0, err
 	}
 	m, err := r.enrol(join.Name)
 	if err != nil {

@@ -1,7 +1,9 @@
 # A thousand replicas in twelve regions
 
+**All figures are those of `81774e5b`, but for [the port](#the-port).** Its batched joins and short offers are in the product. Its simulated globe, `globe_test.go`, is only in that tree.
+
 [Earlier runs](real-machines.md#1000-replicas-five-hops-deep) had 1,000 replicas with no delay between them. The aim now is 1,000 in
-12 regions, five hops deep, with round trips of up to 220 ms, a million branches and 200 changes a second. **That run was [made later](real-machines-and-small-packets.md#1000-replicas-and-a-million-branches), in seven regions.**
+12 regions, five hops deep, with round trips of up to 220 ms, a million branches and 200 changes a second. **That run was [made later](unreleased/81774e5b/real-machines-and-small-packets.md#1000-replicas-and-a-million-branches), in seven regions.**
 This entry has its parts, each measured by itself: the topology in the simulator, and followers and branches with processes. All times of
 processes are rough: single runs on two cores, which other measurements often shared, with the data in memory.
 
@@ -83,6 +85,15 @@ Read, and left:
 | Rivals; superseded processes; silent members told to the next leader | 1,024 each |
 | A commit of over 32 MiB | The leader counts all followers again at each batch of reports: up to a million steps at 1,000. Not measured |
 | `wait`; each open dashboard | They fetch the whole status 5 and 2 times a second, at 750 bytes a node |
+
+## The port
+
+The rules have since been signed, and a follower drops, when it joins, any that it took unchecked and now finds unsigned. In `81774e5b` an upstream remembered the highest
+number that a follower had named, and cut the list out of the rules. Such a follower would have been offered only rules whose signature no longer fitted, for as long as its link lasted.
+So an offer now says that it is abridged, and has nothing of the rules but their number. A follower that lacks those answers with its own number, and the upstream believes the last answer, even a lower one.
+`TestAFollowerThatDropsUnsignedRulesIsOfferedTheWholeOnesAgain` has that case.
+
+After the port, 1,000 joins at once took 111 ms in `BenchmarkFollowers`: the mean of three, on three busy cores. The tree before the port was not timed.
 
 ## Idle followers, as processes
 
