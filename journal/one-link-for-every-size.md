@@ -55,7 +55,7 @@ With several busy branches, another branch's entry still ends a hold. Reads of t
 
 Detaching a long record for the siblings' tree would have needed no new code. But it costs each replica a file and a stage, and opens a gap whenever another entry follows. The
 [couriers](a-region-under-strain.md) of a far region keep order and deltas, for one signature. So near replicas use them too, for long records alone. This is the difference between the last two columns
-of the last row, together with the shipments above 256 KiB.
+of the last row, together with the shipments above 256 KiB. They [have since come to carry every record](near-couriers.md).
 
 ## What I got wrong
 

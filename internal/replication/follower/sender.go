@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/datagram"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
@@ -45,6 +46,8 @@ type sender struct {
 	overBudgetAt time.Time
 	// flooded says that small bundles have just been detached.
 	flooded bool
+	// keptUp says that no entry was waiting when the link had taken the last ones.
+	keptUp bool
 
 	mu         sync.Mutex
 	downstream *protocol.Downstream
@@ -122,6 +125,7 @@ func (s *sender) send(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		s.keptUp = !more
 		if offerDue || cursor.OfferDue || s.store.Oldest() < offered.Oldest {
 			earlierRoute := routeChanged
 			if offered, routeChanged, err = s.offer(); err != nil {
@@ -177,6 +181,9 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	head := s.store.Head().Position
 	s.mu.Lock()
 	cursor = s.downstream.Cursor(s.now(), head)
+	if s.keptUp && s.conn.Way() == datagram.ByDatagrams { // TCP would hide megabytes
+		s.downstream.NoteFree(s.now())
+	}
 	s.mu.Unlock()
 	after, wants := cursor.After, cursor.Wants
 	// If the follower is behind the oldest entry here, the offers tell it to wait or to take a snapshot.
@@ -191,7 +198,7 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	var sent []store.Record
 	for _, record := range records {
 		last = record.Entry.Position
-		if wants != protocol.AllEntries && !s.races(record, cursor) || cursor.Skips(recordSize(record)) {
+		if wants != protocol.AllEntries && !s.races(record, cursor) {
 			s.unsent = record.Entry.Position
 		} else {
 			sent = append(sent, record)
@@ -202,7 +209,7 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	s.downstream.Sent(after, last)
 	s.mu.Unlock()
 	for _, record := range sent {
-		if err := s.queue(record, cursor.Signs(recordSize(record))); err != nil {
+		if err := s.queue(record, cursor.Signs); err != nil {
 			return cursor, false, err
 		}
 	}

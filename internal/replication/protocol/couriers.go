@@ -24,6 +24,8 @@ const (
 	// refusalLasts is how long a replica is not referred to a courier that has failed it, and maxRefusals bounds those.
 	refusalLasts = time.Minute
 	maxRefusals  = 16
+	// A courier that is over levelWithin entries behind the head is catching up.
+	levelWithin = 16
 	// maxNameSize has room for any name or address.
 	maxNameSize = 300
 )
@@ -86,7 +88,9 @@ type courier struct {
 	lacking bool
 	// suspect says that it was refused shortly before this term.
 	suspect bool
-	// It has been sent the entries in (from, sent], and has reported those up to has.
+	// carries says that its records are signed. They need not be while it is near, and has too few siblings to share.
+	carries bool
+	// It has been sent the signed records in (from, sent], and has reported those up to has.
 	from, sent, has reflog.Position
 	since, heardAt  time.Duration
 	retired         bool
@@ -102,13 +106,13 @@ func byPrecedence(a, b *courier) int {
 
 // refusal is a Refusal as its upstream remembers it.
 type refusal struct {
-	at time.Duration
+	until time.Duration
 	// during is the term with which it ends, or nil.
 	during *courier
 }
 
 func (r refusal) isOver(now time.Duration) bool {
-	return now-r.at >= refusalLasts || r.during != nil && r.during.retired
+	return now >= r.until || r.during != nil && r.during.retired
 }
 
 // seat is the place of one subscription among its siblings. The lock of the Couriers guards the couriers in it.
@@ -134,11 +138,14 @@ func (s *seat) take(now time.Duration, sharing *Sharing) {
 	if last != nil && last.address == sharing.Refuses.Address {
 		s.noteRefused(now, last.address)
 	}
+	lasts := refusalLasts
 	if !sharing.Refuses.ForDelay {
 		last = nil
+	} else if sharing.Near {
+		lasts = nearRefusalLasts
 	}
 	if sharing.Refuses.Address != "" && len(s.refused) < maxRefusals {
-		s.refused[sharing.Refuses.Address] = refusal{at: now, during: last}
+		s.refused[sharing.Refuses.Address] = refusal{until: now + lasts, during: last}
 	}
 }
 
@@ -195,7 +202,7 @@ func (s *seat) retire() {
 }
 
 // update may refer the replica to a courier, or make it one. It reports whether the replica's records need signatures.
-func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head reflog.Position) (carries bool) {
+func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.Position) (carries bool) {
 	if !s.isShared() || s.referredTo != nil || wants == NoEntries {
 		return false
 	}
@@ -206,13 +213,11 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 	}
 	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return r.isOver(now) })
 	var next *courier
-	if s.sharing.Near {
-		// A near courier keeps only what comes while it has takers, so a replica must first have caught up.
-		if s.own != nil || cursor < head {
-			return s.own != nil && s.own.takers > 0
-		}
-		next = s.nearCourier(now, head)
-	} else if s.own == nil || now-s.own.since >= leastTerm {
+	switch {
+	case s.own != nil && now-s.own.since < leastTerm:
+	case s.sharing.Near:
+		next = s.nearCourier(now, cursor)
+	default:
 		next = s.farCourier(now, wants, cursor)
 	}
 	if next != nil {
@@ -226,7 +231,14 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 		}
 		s.families[s.family()] = append(s.families[s.family()], s.own)
 	}
-	return s.own != nil && !s.sharing.Near
+	if s.own == nil {
+		return false
+	}
+	if !s.own.carries {
+		s.own.from = cursor
+	}
+	s.own.carries = !s.sharing.Near || s.own.takers > 0 || members(s.families[s.family()]) > leastCouriers
+	return s.own.carries
 }
 
 // farCourier returns the first courier that has what follows the cursor, and that the replica should prefer to being one.

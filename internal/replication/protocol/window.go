@@ -65,6 +65,8 @@ type window struct {
 	rate func() float64
 	// least is the part of the window that does not depend on the link's rate.
 	least int
+	// freeAt is when the link last had no backlog, or zero if only receipts tell of one.
+	freeAt time.Duration
 	// waiting is a head that has yet to be sent, and since when. Its head is zero if all are sent.
 	waiting sighting
 	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
@@ -205,6 +207,12 @@ func (w *window) hasBacklog(now time.Duration) bool {
 	return w.waiting.head != 0 && now-w.waiting.at >= crowdedAfter
 }
 
+// keepsUp reports whether the link has lately been free. One that has begun to detach keeps up only because it does.
+func (w *window) keepsUp(now time.Duration) bool {
+	return w.freeAt != 0 && now-w.freeAt < windowTime && !w.late &&
+		!slices.ContainsFunc(w.flows[:], func(f flow) bool { return len(f.detached) > 0 })
+}
+
 func (f *flow) isFull(now time.Duration, least int) bool {
 	f.delivered = slices.DeleteFunc(f.delivered, func(b sentBundle) bool { return now-b.deliveredAt > windowTime })
 	var delivered int
@@ -229,6 +237,10 @@ func (f *flow) count(sent sentBundle, detached bool) {
 	}
 }
 
+// NoteFree says that no backlog waits for the link. A receipt that is late, or a burst that is longer than any before, then
+// detaches nothing. Only a link that buffers little can tell.
+func (d *Downstream) NoteFree(now time.Duration) { d.window.freeAt = now }
+
 // Detaches must be called for each record that is sent with size bytes of chunks inline. It reports whether they are to
 // follow as a shipment.
 func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) bool {
@@ -237,7 +249,8 @@ func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) 
 		return false
 	}
 	kind := w.flowFor(entry, size)
-	full := kind.isFull(now, w.least) || w.hasBacklog(now) || w.isTooLong(size) || w.shut && size > MaxSmallRecord
+	full := kind.isFull(now, w.least) && !w.keepsUp(now) || w.hasBacklog(now) || w.isTooLong(size) ||
+		w.shut && size > MaxSmallRecord
 	kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
 	return full
 }

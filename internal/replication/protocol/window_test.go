@@ -30,11 +30,29 @@ func TestASecondSubscriptionGetsNoSecondWindow(t *testing.T) {
 	require.Equal(t, 4, attachedAfter(1+entries))
 }
 
+func TestALinkThatIsFreeDetachesNothingWhileItsReceiptsAreLate(t *testing.T) {
+	d, position := NewDownstream("relay", status.Relay, NewCouriers([32]byte{})), reflog.Position(1)
+	require.NoError(t, d.Receive(time.Second, Up{Subscription: 1, Subscribe: new(position), Receipt: &Receipt{}}))
+	d.Cursor(time.Second, position)
+	detaches := func(now time.Duration) bool {
+		position++
+		return d.Detaches(now, &reflog.Entry{Mark: reflog.Mark{Position: position}}, leastWindow)
+	}
+	d.NoteFree(time.Second)
+	for range 10 {
+		require.False(t, detaches(time.Second+windowTime/2))
+	}
+	require.True(t, detaches(time.Second+windowTime), "it has had a backlog for too long")
+	d.NoteFree(2 * time.Second)
+	require.True(t, detaches(2*time.Second), "what was detached has yet to cross")
+}
+
 func TestABacklogThatWaitsInTheLogIsDetachedThoughTheWindowHasRoom(t *testing.T) {
 	const head = 100
 	d, position := NewDownstream("relay", status.Relay, NewCouriers([32]byte{})), reflog.Position(1)
 	require.NoError(t, d.Receive(time.Second, Up{Subscription: 1, Subscribe: new(position), Receipt: &Receipt{}}))
 	d.Cursor(time.Second, position)
+	d.NoteFree(time.Second)
 	detaches := func(waited time.Duration) bool {
 		d.Cursor(time.Second+waited, head)
 		d.Sent(position, position+1)

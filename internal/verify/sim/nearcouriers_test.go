@@ -11,9 +11,9 @@ import (
 const nearReplicas = 14
 
 // besideARelay plays a case in which all replicas are a millisecond from their relay, and from each other.
-func besideARelay(t *testing.T, do func(w *world)) {
+func besideARelay(t *testing.T, replicas int, do func(w *world)) {
 	nodes := []Placement{relay("relay", "voter0")}
-	for i := range nearReplicas {
+	for i := range replicas {
 		nodes = append(nodes, replica(fmt.Sprint("replica", i), "relay"))
 	}
 	script(t, nodes, func(w *world) {
@@ -44,7 +44,7 @@ func (w *world) requireCurrentAfter(d time.Duration, nodes []*node) {
 }
 
 func TestARelaySendsLongRecordsToAFewAndSmallOnesToAll(t *testing.T) {
-	besideARelay(t, func(w *world) {
+	besideARelay(t, nearReplicas, func(w *world) {
 		for range 5 {
 			w.primary.set("long", w.graph.Tree(bigRecord))
 			w.requireCurrentAfter(90*time.Millisecond, w.nodes)
@@ -62,7 +62,7 @@ func TestARelaySendsLongRecordsToAFewAndSmallOnesToAll(t *testing.T) {
 func TestAFaultyNearCourierCostsItsTakersAMomentOnce(t *testing.T) {
 	for name, fault := range courierFaults {
 		t.Run(name, func(t *testing.T) {
-			besideARelay(t, func(w *world) {
+			besideARelay(t, nearReplicas, func(w *world) {
 				w.primary.set("long", w.graph.Tree(bigRecord))
 				w.runFor(time.Second)
 				courier := w.directTakers()[0]
@@ -87,4 +87,35 @@ func TestAFaultyNearCourierCostsItsTakersAMomentOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The relay's uplink has room for half of its replicas. If a delay made them take their own copies, they would never catch up.
+func TestReplicasOfARelayWithANarrowUplinkRecoverFromAStall(t *testing.T) {
+	const replicas, copiesThatFit, gap = 24, 12, 100 * time.Millisecond
+	besideARelay(t, replicas, func(w *world) {
+		write := func(d time.Duration) {
+			for range d / gap {
+				w.primary.set("bot", w.graph.Tree(middlingCommit))
+				w.runFor(gap)
+			}
+		}
+		write(gap)
+		records, err := w.primary.store.Records(w.primary.store.Head().Position-1, 0)
+		w.must(err, "the primary", "read its log")
+		uplink := &line{shared: true}
+		for _, n := range w.nodes[1:] {
+			l := w.wire(w.dice, n.Name, "relay")
+			l.down.line, l.rate = uplink, float64(copiesThatFit*len(records[0].Bundle))/gap.Seconds()
+		}
+		stalled := w.nodes[1:][:replicas/2]
+		for _, n := range stalled {
+			n.pause()
+		}
+		write(2 * time.Second)
+		for _, n := range stalled {
+			n.resume()
+		}
+		write(8 * time.Second)
+		w.requireCurrentAfter(gap, w.nodes)
+	})
 }
