@@ -16,12 +16,7 @@ type Cache struct {
 	verdicts      findings[*verdict]
 	sums          findings[uint64]
 	sorted        sortedCopies
-	// written has the nodes that edits have made. Most are replaced by the next edit, and would fill the other parts.
-	written *addrcache.Cache[*Node]
 }
-
-// maxWrittenBytes has room for a few changesets of a thousand scattered rows.
-const maxWrittenBytes = 48 << 20
 
 // NewCache returns a cache of about maxBytes, which it takes only as it fills.
 // Sorted copies of trees may take as much again, or minSortedBytes, and verdicts and sums a sixteenth each.
@@ -31,9 +26,8 @@ func NewCache(maxBytes int64) *Cache {
 	part := func(bytes int64) *addrcache.Cache[*Node] {
 		return addrcache.New(bytes, targetNodeSize, func(n *Node) int { return overhead + cap(n.data) + 8*len(n.ends) })
 	}
-	written := min(maxBytes/8, maxWrittenBytes)
 	return &Cache{
-		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4 - written), written: part(written),
+		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4),
 		verdicts: newFindings(maxBytes, 2*verdictBytes, func(v *verdict) int { return verdictBytes + cap(v.first) }),
 		sums:     newFindings(maxBytes, sumBytes, func(uint64) int { return sumBytes }),
 		sorted:   sortedCopies{maxBytes: max(maxBytes, minSortedBytes), making: make(chan struct{}, 1)},
@@ -51,16 +45,13 @@ func (c *Cache) get(addr chunk.Addr, leaf bool) *Node {
 	if c == nil {
 		return nil
 	}
-	n, found := c.part(leaf).Get(addr)
-	if !found {
-		n, _ = c.written.Get(addr)
-	}
+	n, _ := c.part(leaf).Get(addr)
 	return n
 }
 
 // Holds reports whether a node is kept.
 func (c *Cache) Holds(addr chunk.Addr) bool {
-	return c != nil && (c.inner.Has(addr) || c.leaves.Has(addr) || c.written.Has(addr))
+	return c != nil && (c.inner.Has(addr) || c.leaves.Has(addr))
 }
 
 // Get implements chunk.Getter, for the nodes that are kept.
