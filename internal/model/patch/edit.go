@@ -15,14 +15,14 @@ type taking struct {
 
 // edit describes the chunk that a script has just made as an edit of its chief source. It has no delta if half of the
 // chunk is new, since no store would keep that.
-func (w *workshop) edit(chief chunk.Addr, data []byte, s script) (chunk.Edit, error) {
+func (w *workshop) edit(chief chunk.Addr, data []byte) (chunk.Edit, error) {
 	base := chunk.Chunk{Addr: chief, Data: w.sources[w.chief()]}
 	var delta chunk.Delta
 	// Diff also compresses the bytes that are new, which pays only if they are many.
 	const fewBytes = 400
 	switch {
-	case 2*len(s.bytes) >= len(data):
-	case len(w.taken) > 0 && len(s.bytes) <= max(len(data)/8, fewBytes) && w.format.OpenNode(&w.made, data):
+	case 2*w.novel >= len(data):
+	case len(w.taken) > 0 && w.novel <= max(len(data)/8, fewBytes) && w.format.OpenNode(&w.made, data):
 		delta = chunk.DiffAlong(base.Data, data, w.anchorsIn(base.Data, data))
 	default:
 		delta = chunk.Diff(base.Data, data)

@@ -143,7 +143,7 @@ func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i i
 	author := writer{script: &w.draft, workshop: w, chunks: m.Chunks, places: &m.places, own: int32(i)}
 	m.scripts[i], m.sources[i], err = author.write(m.sources[i])
 	if err == nil && m.Edits != nil && len(m.sources[i]) > 0 {
-		m.Edits[i], err = w.edit(m.sources[i][w.chief()].Addr, data, m.scripts[i])
+		m.Edits[i], err = w.edit(m.sources[i][w.chief()].Addr, data)
 	}
 	return err
 }

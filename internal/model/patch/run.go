@@ -13,7 +13,10 @@ type runner struct {
 	steps, bytes codec.Reader
 	links        []int32
 	// chunks has the addresses of the links.
-	chunks []chunk.Chunk
+	chunks    []chunk.Chunk
+	lastPoint point
+	// novel is as in a workshop.
+	novel int
 }
 
 // run makes a chunk from the workshop's sources, in buf if it fits there. The links must be places in chunks.
@@ -23,7 +26,7 @@ func (w *workshop) run(buf []byte, s script, chunks []chunk.Chunk) (data []byte,
 
 // runOn is run for a caller that may have lined up the sources already, for a node's level.
 func (w *workshop) runOn(old *row, buf []byte, s script, chunks []chunk.Chunk) (data []byte, ok bool) {
-	r := runner{*codec.NewReader(s.steps), *codec.NewReader(s.bytes), s.links, chunks}
+	r := runner{steps: *codec.NewReader(s.steps), bytes: *codec.NewReader(s.bytes), links: s.links, chunks: chunks}
 	clear(w.uses[:])
 	w.taken = w.taken[:0]
 	switch kind, n := r.step(); {
@@ -40,6 +43,7 @@ func (w *workshop) runOn(old *row, buf []byte, s script, chunks []chunk.Chunk) (
 			data = w.format.EncodeNode(buf, &w.built)
 		}
 	}
+	w.novel = r.novel
 	return data, ok && len(r.links) == 0 && r.steps.Close() == nil && r.bytes.Close() == nil
 }
 
@@ -117,7 +121,11 @@ func (r *runner) text(out, model []byte) (_ []byte, ok bool) {
 	for start, shift := len(out), 0; len(out) <= chunk.MaxSize; {
 		switch kind, n := r.step(); {
 		case kind == literal:
-			out = append(out, r.bytes.Take(uint64(n))...)
+			out, r.novel = append(out, r.bytes.Take(uint64(n))...), r.novel+n
+		case kind == link && n > 0:
+			if out, ok = r.point(out, n, model, len(out)-start+shift); !ok {
+				return out, false
+			}
 		case kind == link && len(r.links) > 0:
 			out, r.links = append(out, r.chunks[r.links[0]].Addr[:]...), r.links[1:]
 		case kind == link || n > len(model):

@@ -30,7 +30,7 @@ const (
 	end     = iota // the last n bytes of the model, and nothing more
 	literal        // n of the item's bytes
 	reuse          // n bytes of the model; how much later they lie there follows, as a change (±) from the last reuse
-	link           // the address of the item's next link
+	link           // with 0, the address of the item's next link; else a point of form n, as a step (±x ±y) in the bytes
 )
 
 // script is what an item says, but for its sources.
@@ -58,6 +58,9 @@ type workshop struct {
 	row     row
 	// draft is the script that is being written.
 	draft script
+	spots []spot
+	// novel counts the bytes that the last script took neither from a source nor from a link.
+	novel int
 	// uses[i] counts the entries that the last script took from sources[i], or else the words.
 	uses [MaxSources]int
 	// built is the node that a script makes, and wanted the one for which a script is written.

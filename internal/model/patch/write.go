@@ -16,6 +16,7 @@ type writer struct {
 	chunks []chunk.Chunk
 	places *itemPlaces
 	own    int32
+	points pointWriter
 }
 
 // write runs each script that it writes, and returns only one that gives the chunk's very bytes. So a node that another
@@ -85,6 +86,7 @@ func mostLike(data []byte, candidates [][]byte) (best int) {
 func (w *writer) node(old *row, firstMerged int) {
 	wanted := &w.wanted
 	w.reset()
+	w.points = pointWriter{}
 	clear(w.uses[:])
 	w.step(asNode, int(wanted.Level))
 	sides := w.divide(old, firstMerged)
@@ -132,22 +134,29 @@ func (w *writer) seek(sides *strands, i int) match {
 func (w *writer) entry(kind, i int, model entry, isOld bool) {
 	e, start := entryAt(&w.wanted, i), w.wanted.Values.Offsets.At(i)
 	addrs := w.wanted.Addrs.Between(start, start+len(e.value))
-	var room [4]linkAt
-	links := room[:0]
-	if w.wanted.Level > 0 {
-		links = w.appendLink(links, e.value, 0)
-	}
-	for n := range addrs.Len() {
-		links = w.appendLink(links, e.value, addrs.At(n)-start)
-	}
 	w.step(kind, addrs.Len())
 	if kind == insert {
-		w.textByEnds(model.key, e.key)
+		w.spots = w.points.findInKey(w.spots[:0], e.key)
+		w.textByEnds(model.key, e.key, w.spots)
 	}
-	if isOld || len(links) > 0 {
-		w.text(model.value, e.value, links)
+	w.spots = w.spots[:0]
+	if w.wanted.Level > 0 {
+		w.spots = w.appendLink(w.spots, e.value, 0)
+	}
+	for n := range addrs.Len() {
+		w.spots = w.appendLink(w.spots, e.value, addrs.At(n)-start)
+	}
+	links := len(w.spots)
+	if w.wanted.Level == 0 && len(e.value) >= pointSize {
+		prefix, suffix := chunk.SharedEnds(model.value, e.value)
+		if w.spots = w.points.findInValue(w.spots, model.value, e.value, prefix, len(e.value)-suffix); links > 0 {
+			sortSpots(w.spots)
+		}
+	}
+	if isOld || links > 0 {
+		w.text(model.value, e.value, w.spots)
 	} else {
-		w.textByEnds(model.value, e.value)
+		w.textByEnds(model.value, e.value, w.spots)
 	}
 	for n := range addrs.Len() {
 		w.number(uint64(addrs.At(n) - start))
@@ -157,23 +166,27 @@ func (w *writer) entry(kind, i int, model entry, isOld bool) {
 	}
 }
 
-// linkAt is where a text has the address of a later item.
-type linkAt struct {
-	at   int
-	item int32
+// spot is a part of a text that a link step gives: the address of a later item, or else a point.
+type spot struct {
+	at, size int
+	item     int32
+	point    point
+	form     pointForm
 }
 
-func (w *writer) appendLink(links []linkAt, text []byte, at int) []linkAt {
+func sortSpots(spots []spot) { slices.SortFunc(spots, func(a, b spot) int { return a.at - b.at }) }
+
+func (w *writer) appendLink(links []spot, text []byte, at int) []spot {
 	if at >= 0 && at+chunk.AddrSize <= len(text) {
 		if item := w.places.of((*chunk.Addr)(text[at:])); item > w.own {
-			return append(links, linkAt{at, item})
+			return append(links, spot{at: at, size: chunk.AddrSize, item: item})
 		}
 	}
 	return links
 }
 
 // linksIn finds the links of a chunk whose layout is not known, in the order in which they lie.
-func (w *writer) linksIn(data []byte) (links []linkAt, err error) {
+func (w *writer) linksIn(data []byte) (links []spot, err error) {
 	if w.children, err = w.format.Children(w.children[:0], data); err != nil {
 		return nil, err
 	}
@@ -182,11 +195,22 @@ func (w *writer) linksIn(data []byte) (links []linkAt, err error) {
 			links = w.appendLink(links, data, bytes.Index(data, w.children[i][:]))
 		}
 	}
-	slices.SortFunc(links, func(a, b linkAt) int { return a.at - b.at })
+	sortSpots(links)
 	return links, nil
 }
 
-func (s *script) text(model, text []byte, links []linkAt) {
+// fill writes the step of a spot, which lies shift bytes later in the model. It returns where the spot ends.
+func (w *writer) fill(s spot, model []byte, shift int) int {
+	if s.size == pointSize {
+		w.points.write(w.script, s, model, s.at+shift)
+	} else {
+		w.step(link, 0)
+		w.links = append(w.links, s.item)
+	}
+	return s.at + s.size
+}
+
+func (w *writer) text(model, text []byte, spots []spot) {
 	matcher := chunk.Matcher{Base: model, Data: text}
 	done, shift := 0, 0
 	writeUpTo := func(limit int) {
@@ -196,33 +220,40 @@ func (s *script) text(model, text []byte, links []linkAt) {
 				break
 			}
 			match.Length = min(match.Length, limit-match.At)
-			s.literal(text[done:match.At])
-			s.step(reuse, match.Length)
-			s.number(zigzag(match.Shift - shift))
+			w.literal(text[done:match.At])
+			w.step(reuse, match.Length)
+			w.number(zigzag(match.Shift - shift))
 			done, shift = match.At+match.Length, match.Shift
 		}
-		s.literal(text[done:limit])
+		w.literal(text[done:limit])
 	}
-	for _, l := range links {
-		if l.at >= done {
-			writeUpTo(l.at)
-			s.step(link, 0)
-			s.links, done = append(s.links, l.item), l.at+chunk.AddrSize
+	for _, s := range spots {
+		if s.at >= done {
+			writeUpTo(s.at)
+			done = w.fill(s, model, shift)
 		}
 	}
 	writeUpTo(len(text))
-	s.step(end, 0)
+	w.step(end, 0)
 }
 
-// textByEnds takes from the model only what it begins and ends with.
-func (s *script) textByEnds(model, text []byte) {
-	prefix, suffix := chunk.SharedEnds(model, text)
-	if prefix > 0 {
-		s.step(reuse, prefix)
-		s.number(0)
+// textByEnds takes from the model only what it begins and ends with. The spots must not overlap.
+func (w *writer) textByEnds(model, text []byte, spots []spot) {
+	done, suffix := chunk.SharedEnds(model, text)
+	if len(spots) > 0 {
+		last := &spots[len(spots)-1]
+		done, suffix = min(done, spots[0].at), min(suffix, len(text)-last.at-last.size)
 	}
-	s.literal(text[prefix : len(text)-suffix])
-	s.step(end, suffix)
+	if done > 0 {
+		w.step(reuse, done)
+		w.number(0)
+	}
+	for _, s := range spots {
+		w.literal(text[done:s.at])
+		done = w.fill(s, model, 0)
+	}
+	w.literal(text[done : len(text)-suffix])
+	w.step(end, suffix)
 }
 
 func (s *script) literal(text []byte) {

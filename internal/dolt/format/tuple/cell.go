@@ -3,6 +3,8 @@ package tuple
 import (
 	"math"
 	"math/bits"
+
+	"github.com/relaychain/relaychain/internal/base/zorder"
 )
 
 // Cell is the first field of a spatial index's key: the smallest aligned square that holds a shape. Its first byte is
@@ -86,32 +88,8 @@ func (c corner) truncate(level int) corner {
 
 func (c corner) cell(level int) (cell Cell) {
 	cell[0] = byte(level)
-	be.PutUint64(cell[1:], spread(c[0]>>32)|spread(c[1]>>32)<<1)
-	be.PutUint64(cell[9:], spread(c[0])|spread(c[1])<<1)
+	*(*[zorder.Size]byte)(cell[1:]) = zorder.Weave(c)
 	return cell
 }
 
-func (c Cell) corner() corner {
-	high, low := be.Uint64(c[1:]), be.Uint64(c[9:])
-	return corner{gather(high)<<32 | gather(low), gather(high>>1)<<32 | gather(low>>1)}
-}
-
-// spread moves bit i of the low half to bit 2i.
-func spread(v uint64) uint64 {
-	v &= 0xffffffff
-	v = (v | v<<16) & 0x0000ffff0000ffff
-	v = (v | v<<8) & 0x00ff00ff00ff00ff
-	v = (v | v<<4) & 0x0f0f0f0f0f0f0f0f
-	v = (v | v<<2) & 0x3333333333333333
-	return (v | v<<1) & 0x5555555555555555
-}
-
-// gather undoes spread.
-func gather(v uint64) uint64 {
-	v &= 0x5555555555555555
-	v = (v | v>>1) & 0x3333333333333333
-	v = (v | v>>2) & 0x0f0f0f0f0f0f0f0f
-	v = (v | v>>4) & 0x00ff00ff00ff00ff
-	v = (v | v>>8) & 0x0000ffff0000ffff
-	return (v | v>>16) & 0xffffffff
-}
+func (c Cell) corner() corner { return zorder.Unweave([zorder.Size]byte(c[1:])) }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/big"
 	"unicode/utf8"
+
+	"github.com/relaychain/relaychain/internal/base/zorder"
 )
 
 // Collation orders text rune by rune, with no padding.
@@ -184,13 +186,7 @@ func sortableFloat(field []byte) uint64 {
 	return sortableBits(f)
 }
 
-func sortableBits(f float64) uint64 {
-	bits := math.Float64bits(f)
-	if bits>>63 == 1 {
-		return ^bits
-	}
-	return bits | 1<<63
-}
+func sortableBits(f float64) uint64 { return zorder.Sortable(math.Float64bits(f)) }
 
 // DecimalHeader is the length of a decimal's exponent and sign.
 const DecimalHeader = 5
