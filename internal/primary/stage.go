@@ -132,7 +132,9 @@ func (st *stage) describe(p *reflog.Proposal, fresh bundle.Fresh, old chunk.Gett
 	}
 	wr := st.writer
 	long := wr.seat.rounds.distance() >= longRecordDistance
-	return bundle.Commit{Format: wr.opts.Format, Updates: p.Updates, Merged: p.Merged, Fresh: fresh, Old: old, LongRecord: long}
+	return bundle.Commit{
+		Format: wr.opts.Format, Updates: p.Updates, Merged: p.Merged, Fresh: fresh, Old: old, Lineage: st.Lineage, LongRecord: long,
+	}
 }
 
 // unsent describes the chunks of p that have not gone ahead, for one walk.

@@ -153,6 +153,14 @@ func (st *Stage) moveToDisk(ctx context.Context) error {
 	return nil
 }
 
+// Lineage returns the one with which a chunk was put, as long as the stage is in memory. Otherwise it returns nil.
+func (st *Stage) Lineage(addr chunk.Addr) *chunk.Lineage {
+	if held, _ := st.small.seek(&addr); held != nil {
+		return held.Lineage
+	}
+	return nil
+}
+
 // Holds reports whether the stage itself has the chunk. That says nothing of its children.
 func (st *Stage) Holds(addr chunk.Addr) (bool, error) {
 	held, _, err := st.find(addr)

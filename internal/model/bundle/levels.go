@@ -102,7 +102,7 @@ func (w *levelWalk) readBelow(ctx context.Context, level []*visit) (next []*visi
 			}
 			if err != nil {
 				return nil, err
-			} else if v.isFresh && !leaf {
+			} else if v.isFresh && !leaf && !isChildless(&v.item) {
 				next = append(next, v)
 			}
 		}
@@ -115,7 +115,7 @@ func (w *levelWalk) take(ctx context.Context, it *item) error {
 		return err
 	}
 	w.count, w.size = w.count+1, w.size+max(len(it.Data), patch.LeastSize)
-	if len(it.Sources) == 0 {
+	if isNovel(*it) {
 		w.novel += len(it.Data)
 	}
 	if w.size > recordSize || w.novel > denseRatio*w.longestRecord() { // those seldom make a dense patch

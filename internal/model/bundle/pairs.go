@@ -17,12 +17,30 @@ type childPairs struct {
 	// parents are the chunks whose children are in before.
 	parents []oldParent
 	places  childPlaces
+	// ancestry does the same for the children whose lineages are known.
+	ancestry ancestry
 }
 
 type oldParent struct {
 	addr chunk.Addr
 	// first is the place in before of its first child.
 	first int
+}
+
+// appendPaired appends an item for each child of parent that its sources lack. after must have those children.
+func (p *childPairs) appendPaired(items []item, format chunk.Format, parent *item) ([]item, error) {
+	firstMerged, waiting := patch.FirstMerged(parent.Sources), len(items)
+	if err := p.list(format, parent.Sources[:firstMerged], parent.Data); err != nil {
+		return nil, err
+	}
+	items = p.appendNew(items)
+	if merged := parent.Sources[firstMerged:]; len(merged) > 0 {
+		if err := p.list(format, merged, parent.Data); err != nil {
+			return nil, err
+		}
+		items = append(items[:waiting], joinSides(items[waiting:], p.appendNew(nil))...)
+	}
+	return items, nil
 }
 
 // list reads the rest of what is lined up, once after has the children of data.

@@ -28,6 +28,8 @@ type Commit struct {
 	Fresh  Fresh
 	// Old has what Merged and the old targets of Updates reach.
 	Old chunk.Getter
+	// Lineage may be nil. It returns nil for a chunk that is not new, or whose lineage is not known.
+	Lineage func(chunk.Addr) *chunk.Lineage
 	// LongRecord lets more fit in a record, for voters that are far from each other.
 	LongRecord bool
 
@@ -73,7 +75,7 @@ func (c Commit) walkDown(ctx context.Context, todo []item, children *childPairs)
 			next := todo[len(todo)-1]
 			todo = todo[:len(todo)-1]
 			fresh, leaf, err := c.Fresh.Mark(ctx, next.Addr)
-			if err == nil && fresh && !leaf {
+			if err == nil && fresh && !leaf && !isChildless(&next) {
 				todo, err = c.descend(ctx, todo, &next, children)
 			}
 			if (fresh || err != nil) && !yield(next, err) || err != nil {
@@ -95,20 +97,43 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	if err := c.readSources(ctx, parent); err != nil {
 		return nil, err
 	}
-	firstMerged := patch.FirstMerged(parent.Sources)
-	if err := children.list(c.Format, parent.Sources[:firstMerged], parent.Data); err != nil {
-		return nil, err
-	}
 	waiting := len(todo)
-	todo = children.appendNew(todo)
-	if merged := parent.Sources[firstMerged:]; len(merged) > 0 {
-		if err := children.list(c.Format, merged, parent.Data); err != nil {
-			return nil, err
-		}
-		todo = append(todo[:waiting], joinSides(todo[waiting:], children.appendNew(nil))...)
+	if todo, err = c.appendChildren(todo, parent, children); err != nil {
+		return nil, err
 	}
 	slices.Reverse(todo[waiting:])
 	return todo, nil
+}
+
+func isChildless(it *item) bool { return it.Lineage != nil && !it.Lineage.HasChildren }
+
+// appendChildren goes by lineages as far as it can, and otherwise by the lists of children.
+func (c Commit) appendChildren(items []item, parent *item, children *childPairs) (_ []item, err error) {
+	old, waiting := &children.ancestry, len(items)
+	isListed := parent.Lineage != nil && parent.Lineage.Level > 0
+	if isListed {
+		if err := old.list(c, parent.Sources); err != nil {
+			return nil, err
+		} else if all, ok := old.appendNew(items, parent.Lineage, children.after); ok {
+			return all, nil
+		}
+	}
+	if items, err = children.appendPaired(items, c.Format, parent); err != nil || c.Lineage == nil {
+		return items, err
+	}
+	for i := waiting; i < len(items) && len(parent.Sources) > 0; i++ {
+		if !isListed && c.Lineage(items[i].Addr) != nil {
+			if err := old.list(c, parent.Sources); err != nil {
+				return nil, err
+			}
+			isListed = true
+		}
+		// A merge that applied one side's rows as edits does not know that the receiver has those.
+		if traced := items[i]; isListed && old.trace(&traced) && (isMerged(traced) || !isMerged(items[i])) {
+			items[i] = traced
+		}
+	}
+	return items, nil
 }
 
 // readSources drops any that are gone. The ref has then moved on, so the proposal will be refused anyway.

@@ -53,6 +53,8 @@ func (a *Addr) UnmarshalText(text []byte) (err error) {
 type Chunk struct {
 	Addr Addr
 	Data []byte
+	// Lineage is nil but for a node that has just been made from others. Whoever is given it may drop it.
+	Lineage *Lineage
 }
 
 // Format is a database format, as replication sees it.

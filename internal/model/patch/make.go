@@ -13,7 +13,7 @@ import (
 )
 
 // Item is a new chunk, and the old ones that it probably has its content from, in the order of their tree. A wrong
-// guess costs only bytes.
+// guess costs only bytes. A chunk with a Lineage is not compared with them.
 type Item struct {
 	chunk.Chunk
 	Sources []Source
@@ -96,7 +96,7 @@ func (m *maker) make(ctx context.Context, old chunk.Getter) ([]byte, error) {
 	m.Chunks = make([]chunk.Chunk, count)
 	m.places = newItemPlaces(m.Chunks)
 	for i, it := range m.items {
-		m.Chunks[i] = it.Chunk
+		m.Chunks[i] = chunk.Chunk{Addr: it.Addr, Data: it.Data}
 		m.places.add(int32(i))
 	}
 	m.scripts, m.sources = make([]script, count), make([][]Source, count)
@@ -140,7 +140,7 @@ func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i i
 	if m.sources[i], err = w.gather(ctx, old, m.items[i].Sources, &m.budget); err != nil {
 		return err
 	}
-	author := writer{script: &w.draft, workshop: w, chunks: m.Chunks, places: &m.places, own: int32(i)}
+	author := writer{script: &w.draft, workshop: w, chunks: m.Chunks, places: &m.places, own: int32(i), lineage: m.items[i].Lineage}
 	m.scripts[i], m.sources[i], err = author.write(m.sources[i])
 	if err == nil && m.Edits != nil && len(m.sources[i]) > 0 {
 		m.Edits[i], err = w.edit(m.sources[i][w.chief()].Addr, data)

@@ -242,6 +242,16 @@ func BenchmarkScatteredRows(b *testing.B) {
 			b.ReportMetric(float64(len(packed)), "bytes")
 			b.ReportMetric(float64(len(c.made)), "chunks")
 		})
+		b.Run(fmt.Sprint("compare/", size), func(b *testing.B) {
+			pushed := c
+			pushed.made = slices.Clone(c.made)
+			for i := range pushed.made {
+				pushed.made[i].Lineage = nil
+			}
+			for b.Loop() {
+				pushed.pack(b)
+			}
+		})
 		b.Run(fmt.Sprint("unpack/", size), func(b *testing.B) {
 			var contents bundle.Contents
 			var err error

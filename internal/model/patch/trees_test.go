@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,8 @@ type origin struct {
 	tree tree.Tree
 	root chunk.Addr
 	made []chunk.Chunk
+	// mu is for a merge, which uses several cores.
+	mu sync.Mutex
 }
 
 func newOrigin(t testing.TB, entries map[string]string) *origin {
@@ -69,7 +72,15 @@ func (o *origin) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
 	return chunk.HashAndPut(ctx, format, o, data)
 }
 
+func (o *origin) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.chunks.Get(ctx, addr)
+}
+
 func (o *origin) PutChunk(_ context.Context, c chunk.Chunk) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.chunks[c.Addr], o.made = c.Data, append(o.made, c)
 	_, err := chunk.Verify(format, c.Addr, c.Data)
 	return err
@@ -89,9 +100,12 @@ type change struct {
 }
 
 // edit deletes the keys whose values are empty.
-func (o *origin) edit(t testing.TB, edits map[string]string) (c change) {
-	var err error
-	o.tree, err = o.tree.Apply(t.Context(), o, func(yield func(tree.Edit, error) bool) {
+func (o *origin) edit(t testing.TB, edits map[string]string) change {
+	return o.moveTo(t, o.apply(t, o.tree, edits))
+}
+
+func (o *origin) apply(t testing.TB, old tree.Tree, edits map[string]string) tree.Tree {
+	edited, err := old.Apply(t.Context(), o, func(yield func(tree.Edit, error) bool) {
 		for _, key := range slices.Sorted(maps.Keys(edits)) {
 			if !yield(tree.Edit{Key: []byte(key), Value: []byte(edits[key]), Delete: edits[key] == ""}, nil) {
 				return
@@ -99,6 +113,12 @@ func (o *origin) edit(t testing.TB, edits map[string]string) (c change) {
 		}
 	})
 	require.NoError(t, err)
+	return edited
+}
+
+func (o *origin) moveTo(t testing.TB, next tree.Tree) (c change) {
+	var err error
+	o.tree = next
 	c.to, err = o.Put(t.Context(), o.tree.Root.Bytes())
 	require.NoError(t, err)
 	c.from, c.all, c.made = o.root, o.chunks, o.made

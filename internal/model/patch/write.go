@@ -16,7 +16,9 @@ type writer struct {
 	chunks []chunk.Chunk
 	places *itemPlaces
 	own    int32
-	points pointWriter
+	// lineage may be nil.
+	lineage *chunk.Lineage
+	points  pointWriter
 }
 
 // write runs each script that it writes, and returns only one that gives the chunk's very bytes. So a node that another
@@ -39,12 +41,12 @@ func (w *writer) write(sources []Source) (_ script, used []Source, err error) {
 
 // asNode returns the sources that are left. A script that uses none is the same without them.
 func (w *writer) asNode(sources []Source) []Source {
-	if w.node(w.lineUp(w.wanted.Level), FirstMerged(sources)); !w.hasUnused() {
+	if w.node(w.lineUp(w.wanted.Level), sources); !w.hasUnused() {
 		return sources
 	}
 	sources = w.dropUnused(sources)
 	if old := w.lineUp(w.wanted.Level); len(sources) > 0 {
-		w.node(old, FirstMerged(sources))
+		w.node(old, sources)
 	}
 	return sources
 }
@@ -83,20 +85,31 @@ func mostLike(data []byte, candidates [][]byte) (best int) {
 }
 
 // node compares keys only for equality, so it needs to know nothing of their order.
-func (w *writer) node(old *row, firstMerged int) {
+func (w *writer) node(old *row, sources []Source) {
 	wanted := &w.wanted
 	w.reset()
 	w.points = pointWriter{}
 	clear(w.uses[:])
 	w.step(asNode, int(wanted.Level))
-	sides := w.divide(old, firstMerged)
+	sides, known := w.divide(old, FirstMerged(sources)), heritage{row: old, sources: sources}
+	if w.lineage != nil {
+		known.runs = w.lineage.Runs
+	}
 	followsOld := false
 	for i := 0; i < wanted.Len(); {
-		m := w.seek(&sides, i)
+		var m match
+		if w.lineage != nil {
+			m = w.recall(&known, &sides, i)
+		} else {
+			m = w.seek(&sides, i)
+		}
 		if !m.found {
 			w.entry(insert, i, entryAt(wanted, i-1), followsOld)
 			i, followsOld = i+1, false
 			continue
+		}
+		if m.at != sides[0].cursor {
+			w.step(skip, m.at-sides[0].cursor)
 		}
 		from, place := old.at(m.at)
 		switch m.alike {
@@ -113,20 +126,22 @@ func (w *writer) node(old *row, firstMerged int) {
 	}
 }
 
-// seek moves the cursor to the old entry with the key of a wanted one, if there is any. It changes sides only if the
-// other has more to give.
+// seek finds the old entry with the key of a wanted one, if there is any. It changes sides only if the other has more
+// to give.
 func (w *writer) seek(sides *strands, i int) match {
 	m := sides[0].match(&w.wanted, i)
 	if m.alike == 0 {
 		if other := sides[1].match(&w.wanted, i); other.alike > 0 || other.found && !m.found {
-			m, sides[0], sides[1] = other, sides[1], sides[0]
-			w.step(skip, 0)
+			m = other
+			w.changeSides(sides)
 		}
 	}
-	if m.found && m.at != sides[0].cursor {
-		w.step(skip, m.at-sides[0].cursor)
-	}
 	return m
+}
+
+func (w *writer) changeSides(sides *strands) {
+	sides[0], sides[1] = sides[1], sides[0]
+	w.step(skip, 0)
 }
 
 // entry writes a new or changed one. A value is searched for in its model only if that is old: what new values have in

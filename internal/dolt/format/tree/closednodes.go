@@ -22,8 +22,8 @@ type closedNodes struct {
 // mostCached keeps a bulk edit from emptying the cache.
 const mostCached = 512
 
-// SpareCache keeps all new nodes out of the cache. It is for an edit that is one of many parts of a bulk edit.
-func (e *Editor) SpareCache() { e.closed.cache = nil }
+// InBulk is for one of many parts of a bulk edit. Its nodes stay out of the cache, and get no lineages.
+func (e *Editor) InBulk() { e.closed.cache, e.traces = nil, false }
 
 type closedLevel struct {
 	nodes []chunk.Chunk
@@ -38,12 +38,12 @@ type blank struct {
 }
 
 // add takes the present content of o, which is to be an entry of the open node above it.
-func (c *closedNodes) add(o *openNode, entry int) {
+func (c *closedNodes) add(o *openNode, lineage *chunk.Lineage, entry int) {
 	for len(c.levels) < int(o.raw.Level)+2 {
 		c.levels = append(c.levels, closedLevel{})
 	}
 	level, above := &c.levels[o.raw.Level], &c.levels[o.raw.Level+1]
-	level.nodes = append(level.nodes, chunk.Chunk{Data: o.encode()})
+	level.nodes = append(level.nodes, chunk.Chunk{Data: o.encode(), Lineage: lineage})
 	level.blanks = append(level.blanks, blank{parent: len(above.nodes), entry: entry})
 }
 

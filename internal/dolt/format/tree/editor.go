@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -31,6 +33,9 @@ type Editor struct {
 	open []*openNode
 	// closed has the finished nodes that have yet to be stored.
 	closed closedNodes
+	// traces is set if those get their lineages. trail follows rest.
+	traces bool
+	trail  trail
 
 	edited  bool
 	lastKey []byte
@@ -49,7 +54,7 @@ type remainder struct {
 func (t Tree) Edit(out chunk.ReadWriter) *Editor {
 	return &Editor{
 		old: t, out: out, rest: []remainder{{frame: frame{node: t.Root}, rightmost: true}},
-		closed: closedNodes{cache: t.Source.Cache},
+		closed: closedNodes{cache: t.Source.Cache}, traces: t.Layout.kind == serial.KindTupleMap,
 	}
 }
 
@@ -59,32 +64,55 @@ func (e *Editor) Put(ctx context.Context, key, value []byte) error {
 		return fmt.Errorf("%w: its key has %d bytes and its value %d; the limits are %d for a key and %d for both",
 			ErrTooLarge, len(key), len(value), MaxKeySize, MaxEntrySize)
 	}
-	if err := e.Delete(ctx, key); err != nil {
+	old, err := e.pass(ctx, key)
+	if err != nil {
 		return err
 	}
-	return e.add(ctx, 0, key, value, 1)
+	o, err := e.makeRoom(ctx, 0, key, len(value))
+	if err != nil {
+		return err
+	}
+	if old.node != nil && bytes.Equal(old.node.keys.at(old.index), key) {
+		o.inherit(e.ancestor(), old.index, 1, true)
+	}
+	return e.add(ctx, o, key, value, 1)
 }
 
 // Delete removes the entry at key, if there is one.
 func (e *Editor) Delete(ctx context.Context, key []byte) error {
+	_, err := e.pass(ctx, key)
+	return err
+}
+
+// pass copies the entries before key, and drops the one at it. It returns where that was, or the zero frame.
+func (e *Editor) pass(ctx context.Context, key []byte) (dropped frame, _ error) {
 	compare := e.old.Layout.compare
 	if e.edited {
 		if order, err := compare(ctx, e.lastKey, key); err != nil {
-			return err
+			return dropped, err
 		} else if order >= 0 {
-			return ErrUnsorted
+			return dropped, ErrUnsorted
 		}
 	}
 	e.edited, e.lastKey = true, append(e.lastKey[:0], key...)
 	if err := e.copyUntil(ctx, e.old.Layout.atLeast(ctx, key)); err != nil || len(e.rest) == 0 {
-		return err
+		return dropped, err
 	}
 	next := &e.rest[len(e.rest)-1]
 	order, err := compare(ctx, next.node.keys.at(next.index), key)
 	if order == 0 {
+		dropped = next.frame
 		next.index++
 	}
-	return err
+	return dropped, err
+}
+
+// ancestor is the old node that entries are being taken from. It is nil unless the Editor traces.
+func (e *Editor) ancestor() *ancestor {
+	if !e.traces {
+		return nil
+	}
+	return e.trail.to(len(e.rest)-1, func(depth int) frame { return e.rest[depth].frame })
 }
 
 // Finish ends the Editor, and returns the new tree, which reads from out.
@@ -109,6 +137,7 @@ func (e *Editor) Finish(ctx context.Context) (Tree, error) {
 	}
 	t.Root, err = ParseNode(e.openAt(e.top()).encode())
 	for _, o := range e.open {
+		o.heritage.reset() // which refers to old nodes
 		nodePool.Put(o)
 	}
 	e.open = nil
@@ -133,7 +162,7 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 		}
 		err := r.findStop(reached)
 		if err == nil {
-			r.index += e.copyRun(r.frame, r.stop)
+			r.index += e.copyRun(r.frame, r.stop, e.ancestor())
 		}
 		rightmost := r.rightmost && r.index == n.count-1
 		switch i := r.index; {
@@ -141,7 +170,7 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 			return err
 		case n.level == 0 || i < r.stop && e.closedBelow(int(n.level)) && (!rightmost || reached == nil):
 			r.index++
-			err = e.add(ctx, int(n.level), n.keys.at(i), n.values.at(i), n.under(i))
+			err = e.copyEntry(ctx, frame{n, i}, e.ancestor())
 		default:
 			r.index++
 			n, err = e.old.Source.wholeChild(ctx, n, i)
@@ -156,7 +185,7 @@ func (e *Editor) copyUntil(ctx context.Context, reached Predicate) error {
 
 // copyRun copies entries from a frame's place on and before stop, until one may end a node. It returns their number.
 // It leaves the last, since that of a whole tree may have to be opened.
-func (e *Editor) copyRun(f frame, stop int) int {
+func (e *Editor) copyRun(f frame, stop int, from *ancestor) int {
 	stop = min(stop, f.node.count-1)
 	if f.index >= stop || !e.closedBelow(int(f.node.level)) {
 		return 0
@@ -164,6 +193,7 @@ func (e *Editor) copyRun(f frame, stop int) int {
 	o := e.openAt(int(f.node.level))
 	end := o.runEnd(f.node, f.index, stop)
 	if end > f.index {
+		o.inherit(from, f.index, end-f.index, false)
 		o.addRun(f.node, f.index, end, e.old.Layout.valueAddrs)
 	}
 	return end - f.index
@@ -211,11 +241,19 @@ func (e *Editor) openAt(level int) *openNode {
 	return e.open[level]
 }
 
-func (e *Editor) add(ctx context.Context, level int, key, value []byte, under uint64) error {
-	o, err := e.makeRoom(ctx, level, key, len(value))
+func (e *Editor) copyEntry(ctx context.Context, f frame, from *ancestor) error {
+	key, value := f.node.keys.at(f.index), f.node.values.at(f.index)
+	o, err := e.makeRoom(ctx, int(f.node.level), key, len(value))
 	if err != nil {
 		return err
 	}
+	o.inherit(from, f.index, 1, false)
+	return e.add(ctx, o, key, value, f.node.under(f.index))
+}
+
+// add takes an entry for which room has been made.
+func (e *Editor) add(ctx context.Context, o *openNode, key, value []byte, under uint64) error {
+	level := int(o.raw.Level)
 	e.addrs = e.addrs[:0]
 	if list := e.old.Layout.valueAddrs; list != nil && level == 0 {
 		e.addrs = list(e.addrs, value)
@@ -246,7 +284,12 @@ func (e *Editor) close(ctx context.Context, level int) error {
 	if err != nil {
 		return err
 	}
-	e.closed.add(o, parent.count)
+	var lineage *chunk.Lineage
+	if e.traces {
+		lineage = o.lineage()
+		parent.adopt(o)
+	}
+	e.closed.add(o, lineage, parent.count)
 	var blank chunk.Addr
 	if parent.add(o.lastKey, blank[:], o.raw.Total, nil) {
 		err = e.close(ctx, level+1)

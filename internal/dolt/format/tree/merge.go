@@ -45,6 +45,19 @@ func Merge(ctx context.Context, out chunk.ReadWriter, base, ours, theirs Tree) (
 type merger struct {
 	editor             *Editor
 	base, ours, theirs side
+	// The trails follow the paths of ours and theirs.
+	ourTrail, theirTrail trail
+}
+
+// ancestor is Editor.ancestor for one of the sides that give entries.
+func (m *merger) ancestor(s *side) *ancestor {
+	t := &m.ourTrail
+	if !m.editor.traces {
+		return nil
+	} else if s == &m.theirs {
+		t = &m.theirTrail
+	}
+	return t.to(len(s.path)-1, func(depth int) frame { return s.path[depth] })
 }
 
 // merge gives a tree that is right from low on and below high. A nil bound is open.
@@ -173,9 +186,9 @@ func (m *merger) take(ctx context.Context, s *side, last []byte) error {
 // takeWhole moves the entries of the head's node before stop, as far as it need not open them. It must open a subtree
 // unless the new tree has a boundary before it, and the last of a tree, which ends only because that does.
 func (m *merger) takeWhole(ctx context.Context, s *side, stop int) error {
-	e := m.editor
+	e, from := m.editor, m.ancestor(s)
 	for f := s.top(); f.index < stop; {
-		if s.skipSome(e.copyRun(*f, stop)); f.index == stop {
+		if s.skipSome(e.copyRun(*f, stop, from)); f.index == stop {
 			break
 		}
 		n, i := f.node, f.index
@@ -183,7 +196,7 @@ func (m *merger) takeWhole(ctx context.Context, s *side, stop int) error {
 			return nil
 		}
 		s.skip()
-		if err := e.add(ctx, int(n.level), n.keys.at(i), n.values.at(i), n.under(i)); err != nil {
+		if err := e.copyEntry(ctx, frame{n, i}, from); err != nil {
 			return err
 		}
 	}

@@ -32,6 +32,7 @@ type openNode struct {
 	lastKey   []byte
 	lastUnder uint64
 	salt      uint64
+	heritage
 }
 
 // salts seed the hash that decides where nodes end. Each level has its own.
@@ -58,6 +59,7 @@ func (o *openNode) reset() {
 	raw.Keys, raw.Values, raw.ValueAddrs, raw.Counts = raw.Keys[:0], raw.Values[:0], raw.ValueAddrs[:0], raw.Counts[:0]
 	raw.KeyOffsets, raw.ValueOffsets = append(raw.KeyOffsets[:0], 0, 0), append(raw.ValueOffsets[:0], 0, 0)
 	raw.Total, o.count, o.lastUnder = 0, 0, 0
+	o.heritage.reset()
 }
 
 func (o *openNode) size() int { return len(o.raw.Keys) + len(o.raw.Values) }

@@ -32,7 +32,7 @@ func Splice(ctx context.Context, out chunk.ReadWriter, parts []Tree, seams [][]b
 		if err != nil {
 			return Tree{}, err
 		}
-		e.old, e.rest, e.edited = parts[i+1], remainderAt(cursor), true
+		e.old, e.rest, e.trail, e.edited = parts[i+1], remainderAt(cursor), e.trail[:0], true
 	}
 	return e.Finish(ctx)
 }

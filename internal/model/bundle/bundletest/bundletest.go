@@ -13,10 +13,14 @@ import (
 // Commit describes updates whose new chunks are given. It is good for one walk.
 func Commit(old chunk.Getter, updates []reflog.Update, chunks []chunk.Chunk) bundle.Commit {
 	all := fresh{chunks: map[chunk.Addr][]byte{}, marked: map[chunk.Addr]bool{}}
+	lineages := map[chunk.Addr]*chunk.Lineage{}
 	for _, c := range chunks {
-		all.chunks[c.Addr] = c.Data
+		if all.chunks[c.Addr] == nil {
+			all.chunks[c.Addr], lineages[c.Addr] = c.Data, c.Lineage
+		}
 	}
-	return bundle.Commit{Format: chunktest.Format{}, Updates: updates, Fresh: all, Old: old}
+	lineage := func(addr chunk.Addr) *chunk.Lineage { return lineages[addr] }
+	return bundle.Commit{Format: chunktest.Format{}, Updates: updates, Fresh: all, Old: old, Lineage: lineage}
 }
 
 type fresh struct {

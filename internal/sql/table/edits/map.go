@@ -128,7 +128,7 @@ func (m Map) settleOn(ctx context.Context, storage *Storage, old tree.Tree) (Map
 	err = parallel.EachInBulk(len(parts), func(i int) (err error) {
 		editor := old.Edit(storage.Out)
 		if len(m.spilled) > 0 || m.unspilled() > mostCachedBytes {
-			editor.SpareCache()
+			editor.InBulk()
 		}
 		parts[i], seams[i], err = m.apply(ctx, editor, bounds[i], bounds[i+1])
 		return err
