@@ -7,5 +7,7 @@ import "github.com/relaychain/relaychain/test/harness"
 var lowThresholds = []harness.Edit{
 	{File: "internal/sql/table/rowchanges.go", Old: "const fewDifferences = 16", New: "const fewDifferences = 0"},
 	{File: "internal/sql/table/sketching.go", Old: "worthSketching = 2 * literals.PartSize", New: "worthSketching = 1"},
+	{File: "internal/sql/table/settle.go", Old: "const worthBuildingAhead = 200", New: "const worthBuildingAhead = 1"},
+	{File: "internal/sql/table/settle.go", Old: "turns.HasSpareProcessors()", New: "(turns.HasSpareProcessors() || true)"},
 	{File: "internal/model/bundle/open.go", Old: "const openableBytes = 512", New: "const openableBytes = 1"},
 }

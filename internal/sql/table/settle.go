@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
@@ -51,6 +53,27 @@ func settleAll(ctx context.Context, storage *edits.Storage, tables []*contents) 
 		}
 		return nil
 	})
+}
+
+// worthBuildingAhead is the rows from which a table's trees take a commit longer than a statement takes to arrive.
+const worthBuildingAhead = 200
+
+// BuildAhead begins to put the edits of the tables that have many into their trees, if cores are idle. It is for the time
+// between two statements. Until the builders stop, from must read all that the Root does.
+func (r *Root) BuildAhead(by *edits.Builders, from chunk.Getter) {
+	for name, table := range r.changed {
+		if table != nil && table.maps[0].Unbuilt() >= worthBuildingAhead && turns.HasSpareProcessors() {
+			r.set(name, table.builtAhead(by, tree.Source{Chunks: from, Cache: r.storage.Source.Cache}))
+		}
+	}
+}
+
+func (c *contents) builtAhead(by *edits.Builders, source tree.Source) *contents {
+	c = c.copy()
+	for i, m := range c.maps {
+		c.maps[i] = m.BuildAhead(by, source, c.index(i))
+	}
+	return c
 }
 
 // storeChanged writes the changed tables, and returns their addresses. A dropped one has zero.

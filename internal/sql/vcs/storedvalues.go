@@ -40,7 +40,12 @@ func (c counters) nextStored(
 }
 
 // OutlastStatement is called at the end of a statement after which the transaction goes on.
-func (t *Tx) OutlastStatement() { t.mayLackKeys = t.Started() }
+func (t *Tx) OutlastStatement() {
+	t.mayLackKeys = t.Started()
+	if c := t.Edited(); c != nil && t.stage != nil {
+		c.Root.BuildAhead(&t.builders, t.stage) // which needs no view, as a later statement may release any
+	}
+}
 
 // viewForDraw has every key that was confirmed before the statement began.
 func (t *Tx) viewForDraw(ctx context.Context) (repo.View, error) {

@@ -115,6 +115,7 @@ type Tx struct {
 	readMode  table.ReadMode
 	mayUndo   bool
 	files     *edits.Files
+	builders  edits.Builders
 	// queried marks one that has read rows for its client.
 	queried bool
 	// earlier are views at other positions, which a checkout, a savepoint or a draft still reads.
@@ -192,6 +193,7 @@ func (t *Tx) Close() {
 // forget makes the next read take a new position.
 func (t *Tx) forget() {
 	t.countInHitRate()
+	t.builders.Stop()
 	if t.view != nil {
 		t.view.Release()
 	}

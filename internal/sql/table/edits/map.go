@@ -45,8 +45,10 @@ type Map struct {
 	addr chunk.Addr
 	// audit is nil if the tree at addr needs none.
 	audit Audit
-	// Between statements, each of the runs in memory is at least twice the size of the next.
+	// Between statements, each of the runs in memory is at least twice the size of the next, but for those of build.
 	pending
+	// build may be nil.
+	build *build
 	// unplain marks the Plain of each other key in the pending edits of a unique index. Later versions add to it.
 	unplain keyMarks
 }
@@ -106,20 +108,23 @@ func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) 
 	if m.isEmpty() {
 		return m, nil
 	}
-	old, err := m.Sorted(ctx, storage, index)
-	if err != nil {
-		return Map{}, err
-	}
 	storage.Written.Add(m.size())
-	return m.settleOn(ctx, storage, old)
+	m, err := m.withBuilt(ctx, storage.Out)
+	if err != nil || m.isEmpty() {
+		return m, err
+	}
+	return m.settleRest(ctx, storage, index)
 }
 
 // mostCachedBytes is where edits count as an import, whose nodes would push those of all queries out of the cache.
 const mostCachedBytes = 8 << 20
 
-// settleOn cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
-func (m Map) settleOn(ctx context.Context, storage *Storage, old tree.Tree) (Map, error) {
-	err := old.MakeEditable(ctx, storage.Out)
+// settleRest cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
+func (m Map) settleRest(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
+	old, err := m.Sorted(ctx, storage, index)
+	if err == nil {
+		err = old.MakeEditable(ctx, storage.Out)
+	}
 	if err != nil {
 		return Map{}, err
 	}
@@ -259,8 +264,11 @@ func rowAfter(edit tree.Edit) layout.Row {
 
 // with returns the map with one more sorted run.
 func (m Map) with(run *batch) Map {
-	runs := slices.Clone(m.runs)
-	for len(runs) > 0 && runs[len(runs)-1].size() < 2*run.size() {
+	runs, kept := slices.Clone(m.runs), m.builtAhead()
+	if kept == 0 || !m.mayBuildAhead() {
+		m.build, kept = nil, 0
+	}
+	for len(runs) > kept && runs[len(runs)-1].size() < 2*run.size() {
 		run, runs = merge(runs[len(runs)-1], run), runs[:len(runs)-1]
 	}
 	m.runs = append(runs, run)
