@@ -74,15 +74,40 @@ const (
 	longestFrame = 48 << 10
 )
 
-// The options are constant and valid, so neither constructor fails.
-var (
-	compressors = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<19))
-		return encoder
-	}}
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxBody))
-)
+// The options of this and of an encoder are constant and valid, so neither constructor fails.
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxBody))
+
+// idleEncoders gives out the one that was used last. A sync.Pool would make one for each processor, and again after
+// each collection, and a new one takes longer to set up than a frame to compress.
+type idleEncoders struct {
+	mu    sync.Mutex
+	stack []*zstd.Encoder
+}
+
+var encoders idleEncoders
+
+func (e *idleEncoders) take() (encoder *zstd.Encoder) {
+	e.mu.Lock()
+	if n := len(e.stack); n > 0 {
+		encoder, e.stack = e.stack[n-1], e.stack[:n-1]
+	}
+	e.mu.Unlock()
+	if encoder == nil {
+		const window = 64 << 10 // holds the longestFrame
+		encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(window))
+	}
+	return encoder
+}
+
+func (e *idleEncoders) keep(encoder *zstd.Encoder) {
+	const mostIdle = 16
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.stack) < mostIdle {
+		e.stack = append(e.stack, encoder)
+	}
+}
 
 // join makes a plain patch of its two halves.
 func join(steps, bytes []byte) []byte {
@@ -128,8 +153,8 @@ func appendPieces(frames [][]byte, data []byte) [][]byte {
 
 // compress does without EncodeAll, whose channel would tie a pooled encoder to one simulation.
 func compress(data []byte) []byte {
-	encoder, out := compressors.Get().(*zstd.Encoder), bytes.NewBuffer(make([]byte, 0, len(data)/2))
-	defer compressors.Put(encoder)
+	encoder, out := encoders.take(), bytes.NewBuffer(make([]byte, 0, len(data)*2/3))
+	defer encoders.keep(encoder)
 	encoder.ResetContentSize(out, int64(len(data)))
 	_, _ = encoder.Write(data) // a buffer never fails
 	_ = encoder.Close()
