@@ -155,6 +155,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [trees-and-patches-at-the-origin](trees-and-patches-at-the-origin.md): the roofline of the editor and the packer, and what each change gained
 - [merging-by-trees](merging-by-trees.md): merges that take whole subtrees, and patches from both parents
 - [the-serial-path-at-the-origin](the-serial-path-at-the-origin.md): what is left of a big changeset at its origin
+- [the-editor-keeps-its-edits](the-editor-keeps-its-edits.md): lineages in place of comparing trees, and written nodes in the cache
+- [trees-built-ahead](trees-built-ahead.md): building while the next statement runs, and what sending ahead would gain
+- [points-as-decimals](points-as-decimals.md): two fifths fewer bytes for a big edit of a map
 - [edits-first](edits-first.md): what committing the edits before the trees could gain, and why it is left out
 
 ## Running it
