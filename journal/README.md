@@ -65,6 +65,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [rehearsing-a-promotion](rehearsing-a-promotion.md): rehearsing a promotion
 - [a-slow-leader](a-slow-leader.md): A slow leader, and a link that is cut
 - [dating-by-the-middle-clock](dating-by-the-middle-clock.md): who dates an entry, and old logs whose times are out of order
+- [writing-at-a-follower](writing-at-a-follower.md): a distant editor's transaction in two round trips, and what becomes of a lost answer
 - [fencing-tokens](fencing-tokens.md): refusing a write once its writer has been given up, wherever it waits
 - [a-milestone-in-memory](a-milestone-in-memory.md): telling a restart of processes from a restore of machines
 - [the-parts-of-a-voter](the-parts-of-a-voter.md): how one large type was split, and one service for missing roots

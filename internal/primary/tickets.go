@@ -114,5 +114,10 @@ func (g sequencer) Fence(ctx context.Context) error {
 	return g.seat.order(ctx, g.tickets.fence(g.tickets.run)).Err
 }
 
+// FenceOrigin is Fence for the tickets of a follower: see command.Order.
+func (g *Group) FenceOrigin(ctx context.Context, upTo reflog.Ticket) error {
+	return g.seat.order(ctx, command.Order{FenceOrigin: &upTo}).Err
+}
+
 // Tenure implements repo.Sequencer.
 func (g sequencer) Tenure() uint64 { return g.machine.State().Fences.Tenure }

@@ -42,5 +42,5 @@ without its effect. [Its new pages](81774e5b/) are kept as they were, so their l
 | 3 | A flood over many branches | [open](../bugs/flood-over-many-branches.md) |
 | 3 | Probably, by reading: [unnamed keys refuse a merge](81774e5b/bugs/merge-refuses-unnamed-keys-and-documents.md), [a backlog is never detached](81774e5b/bugs/backlog-in-the-log-is-never-detached.md), [a near replica's always is](81774e5b/bugs/near-replica-gets-its-bundles-detached.md), [a shipment hangs](81774e5b/bugs/download-ends-another-upstreams-detour.md), [a relay shuns its upstream](81774e5b/bugs/relay-shuns-a-blameless-upstream.md) | not yet tried or brought over |
 
-The storm's failure in CI is best explained by [a bug of writes at followers](81774e5b/bugs/followers-write-is-refused-for-one-voters-trouble.md), which only that tree has.
+The storm's failure in CI is best explained by [a bug of writes at followers](../bugs/followers-write-is-refused-for-one-voters-trouble.md), which were ported with its fix.
 Its logs were lost, so that is not proved.

@@ -109,6 +109,10 @@ var bugs = []struct {
 		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
 		{"model/access/ahead.go", "return p.RequireUnprotected(ref, cannotBeLost)", "return nil"},
 	}, "", "TestStorm$"},
+	{"send a follower's unanswered write again", []edit{
+		{"sql/vcs/errands.go", "t.repo.lookFor(ctx, request, after, t.repo.uplink.Settle(ctx) == nil, unanswered)",
+			"landing{}, errOvertaken"},
+	}, "", "TestAFollowersWriteWhoseAnswerIsDropped"},
 	{"leave a near relay that makes progress", []edit{leavesHome}, "TestReplicasGoBackToARelay|TestReplicasWaitFor", ""},
 	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
 	{"do both, so that the copies on a full link multiply", []edit{leavesHome, noCouriers}, "TestAFullLink", ""},

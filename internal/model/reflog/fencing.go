@@ -10,6 +10,8 @@ type Fencing struct {
 	Tenure uint64
 	// Premise is zero if the writer knows that what it read was current.
 	Premise Premise `cbor:",omitzero"`
+	// Origin is zero unless the writer's connection is at a follower. It is then that follower's ticket.
+	Origin Ticket `cbor:",omitzero"`
 }
 
 // Premise is a condition, known only to the voters, under which a write's landing shows that what it read was current.
@@ -24,7 +26,7 @@ func (p Premise) NeedsQuiet() bool { return p.After != 0 }
 
 // Ticket names one attempt at a write.
 type Ticket struct {
-	// Voter has the writer's connection, and Run names its process.
+	// Voter has the writer's connection, and Run names its process. In an Origin it is a follower.
 	Voter string
 	Run   uint64
 	// Number rises with each ticket of a run, from 1.
@@ -34,6 +36,7 @@ type Ticket struct {
 // Reasons for which the primary refuses a write by its Fencing.
 var (
 	ErrVoidTicket   = errors.New("the write's voter has given it up, or has been started again")
+	ErrVoidOrigin   = errors.New("the node that sent the write has given it up, or has been started again")
 	ErrFalsePremise = errors.New("the write may rest on a state that was not current")
 	ErrVoidLocks    = errors.New("another node may have given out the writer's named locks, which are void")
 )

@@ -19,7 +19,7 @@ type Node interface {
 	// On a follower that is current it takes no round trip. On a primary with a majority, every view has all that is
 	// confirmed.
 	Read(ctx context.Context, need Need) (View, error)
-	// NewStage starts a write. A follower returns a *ReadOnlyError.
+	// NewStage starts a write. A follower returns a *ReadOnlyError, unless its Uplink is accepting.
 	NewStage() (Stage, error)
 	// Submit returns the position of the entry that p became, once that is durable on a majority and readable here.
 	// All that the targets reach must be in stage or on the node, or Submit fails with a *chunk.MissingError.
@@ -45,6 +45,9 @@ type Need struct {
 	Kept reflog.Position
 	// Latest asks for every change that the leader had taken before the read began, and that lands.
 	Latest bool
+	// ForWriting is Latest for a view that may be written on later. A follower does without it where it has been told to answer
+	// without the primaries: by MaxStaleness, MaxOutdated or its settings.
+	ForWriting bool
 	// TakenBy, with Latest or MaxStaleness, also asks for the writes that the leader had taken by a past time. That is
 	// by the primaries' clocks.
 	TakenBy time.Time
@@ -163,6 +166,8 @@ var (
 	ErrUnavailable = errors.New("the primary group cannot take writes now")
 	// ErrUnknownOutcome ends a write that may or may not have happened.
 	ErrUnknownOutcome = errors.New("the outcome of the write is unknown")
+	// ErrTooLarge refuses a write that has more chunks than a node allows.
+	ErrTooLarge = errors.New("the transaction is too large")
 	// ErrMirrored refuses a write to a database that a mirror's source owns.
 	ErrMirrored = errors.New("the database is a mirror")
 )

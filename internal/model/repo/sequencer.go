@@ -9,14 +9,19 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
+// Progress is how far a node has applied the log.
+type Progress interface {
+	// Applied opens a view of what this node has applied, once that includes a position. It asks no other node, so
+	// the view may lack confirmed changes.
+	Applied(ctx context.Context, atLeast reflog.Position) (View, error)
+	// Await returns once this node has applied a position, however long that takes.
+	Await(context.Context, reflog.Position) error
+}
+
 // Sequencer is what a voter offers to writers beyond Node.Submit. Chains, contests and questions are only for speed and
 // fairness: the log's compare-and-swap is what keeps a ref right.
 type Sequencer interface {
-	// Applied opens a view of what this voter has applied, once that includes a position. It asks no other voter, so
-	// the view may lack confirmed changes.
-	Applied(ctx context.Context, atLeast reflog.Position) (View, error)
-	// Await returns once this voter has applied a position, however long that takes.
-	Await(context.Context, reflog.Position) error
+	Progress
 	// Early opens such a view, and starts to find out whether it is the latest. It returns nil if that is unlikely.
 	Early(context.Context, EarlyScope) EarlyView
 	// Chain prepares a proposal that moves one ref to a descendant of its old target. That target may be the one of
@@ -100,7 +105,9 @@ type Answerer func(ctx context.Context, q Question, stage Stage) (body []byte, r
 // reach, or the chunks are too many.
 var ErrNotAsked = errors.New("the leader was not asked")
 
-// UnansweredError means that the leader may have acted on a question, or may yet do so.
+// UnansweredError means that a voter may have acted on a question or an errand, or may yet do so.
 type UnansweredError struct{ Cause error }
 
-func (e *UnansweredError) Error() string { return "the leader did not answer: " + e.Cause.Error() }
+func (e *UnansweredError) Error() string {
+	return "the primary that was asked did not answer: " + e.Cause.Error()
+}

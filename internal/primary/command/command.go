@@ -33,6 +33,7 @@ import (
 //	watched write: a write, and then  count (pattern digest(16))...
 //	each, if its kind has the bit withReach, has a commit(20) after the incarnation of each guard
 //	each, if its kind has the bit withAuthor, ends in:  user account
+//	and after that, with the bit withOrigin, in:  follower run(8) ticket
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the bundle have their length in front. The leader fills in the two times, in
@@ -54,6 +55,8 @@ const (
 	// withFencing is set in every write of this release.
 	withFencing = 0x40
 	withReach   = 0x20
+	// withOrigin is set in a write that came from a follower.
+	withOrigin = 0x10
 )
 
 // The offsets in a write.
@@ -122,6 +125,8 @@ type Order struct {
 	Reserve     *repo.Reservation `cbor:",omitempty"`
 	DropCounter *repo.Counter     `cbor:",omitempty"`
 	Fence       *Fence            `cbor:",omitempty"`
+	// FenceOrigin voids a follower's tickets up to one. With the number zero, its run takes the place of the last.
+	FenceOrigin *reflog.Ticket `cbor:",omitempty"`
 	// Halt is why the group must take no more writes.
 	Halt string `cbor:",omitempty"`
 }
@@ -167,9 +172,8 @@ func (w *Write) Encode() []byte {
 	if w.Chained {
 		b[0] = commandChainedWrite
 	}
-	ticket := w.Fencing.Ticket
-	b = binary.LittleEndian.AppendUint64(codec.AppendBytes(b[:checkedAt], ticket.Voter), ticket.Run)
-	for _, number := range [...]uint64{ticket.Number, w.Fencing.Tenure, w.Locks, uint64(w.ShippedBytes)} {
+	b = appendTicket(b[:checkedAt], w.Fencing.Ticket)
+	for _, number := range [...]uint64{w.Fencing.Tenure, w.Locks, uint64(w.ShippedBytes)} {
 		b = binary.AppendUvarint(b, number)
 	}
 	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
@@ -221,9 +225,17 @@ func (w *Write) Encode() []byte {
 	if hasReach {
 		b[0] |= withReach
 	}
+	if w.Fencing.Origin != (reflog.Ticket{}) {
+		b[0] |= withOrigin
+		b = appendTicket(b, w.Fencing.Origin)
+	}
 	b[0] |= withFencing
 	binary.LittleEndian.PutUint64(b[checksumAt:], checksumOf(b))
 	return b
+}
+
+func appendTicket(b []byte, t reflog.Ticket) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(codec.AppendBytes(b, t.Voter), t.Run), t.Number)
 }
 
 func checksumOf(data []byte) uint64 { return xxh3.HashSeed(data[checkedAt:], uint64(data[0])) }
@@ -269,7 +281,7 @@ func ReadingOf(data []byte) clocks.Reading {
 	return r
 }
 
-func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing | withReach) }
+func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing | withReach | withOrigin) }
 
 // IsWrite tells a write from an order.
 func IsWrite(data []byte) bool {
@@ -288,9 +300,12 @@ func DecodeWrite(data []byte) (*Write, error) {
 		return nil, errDamagedWrite
 	}
 	kind, r, w := kindOf(data), codec.NewReader(data[1:]), &Write{Proposal: &reflog.Proposal{}}
+	readTicket := func() reflog.Ticket {
+		return reflog.Ticket{Voter: string(r.Bytes()), Run: r.Uint64(), Number: r.Uvarint()}
+	}
 	if HasFencing(data) {
 		r = codec.NewReader(data[checkedAt:])
-		w.Fencing.Ticket = reflog.Ticket{Voter: string(r.Bytes()), Run: r.Uint64(), Number: r.Uvarint()}
+		w.Fencing.Ticket = readTicket()
 		w.Fencing.Tenure, w.Locks = r.Uvarint(), r.Uvarint()
 	} else {
 		w.Time = time.UnixMicro(int64(r.Uint64()))
@@ -337,6 +352,9 @@ func DecodeWrite(data []byte) (*Write, error) {
 	}
 	if data[0]&withAuthor != 0 {
 		w.Author = reflog.Author{Name: string(r.Bytes()), Account: reflog.Position(r.Uvarint())}
+	}
+	if data[0]&withOrigin != 0 {
+		w.Fencing.Origin = readTicket()
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode a write: %w", err)

@@ -17,7 +17,8 @@ type Fences struct {
 	Runs map[string]command.Run `cbor:",omitempty"`
 	// Tenure is the index of a Raft entry since which the same voter has kept the named locks. It is zero until the first
 	// command.Fence, since some voters may have applied the entries before that under a release without tenures.
-	Tenure uint64 `cbor:",omitempty"`
+	Tenure  uint64  `cbor:",omitempty"`
+	Origins Origins `cbor:",omitempty"`
 }
 
 // after returns the fences that an order leaves, which has a Raft index.
@@ -46,13 +47,16 @@ func (f Fences) afterChange(before, after []string, index uint64) Fences {
 	return f
 }
 
-// check refuses a write whose ticket or locks are void.
+// check refuses a write whose tickets or locks are void.
 func (f Fences) check(w reflog.Fencing, voters func() []string) error {
 	if current := f.Runs[w.Ticket.Voter]; w.Ticket.Run != current.ID || w.Ticket.Number <= current.Void {
 		return fmt.Errorf("%w: %w", repo.ErrUnavailable, reflog.ErrVoidTicket)
 	}
 	if w.Tenure != 0 && (w.Tenure != f.Tenure || w.Ticket.Voter != coordinatorOf(voters())) {
 		return reflog.ErrVoidLocks
+	}
+	if w.Origin != (reflog.Ticket{}) {
+		return f.Origins.check(w.Origin)
 	}
 	return nil
 }

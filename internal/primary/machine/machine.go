@@ -314,6 +314,8 @@ func (m *Machine) planOrder(s *step, data []byte) error {
 		s.Halted, s.groupChanged = o.Halt, true
 	case old:
 		s.outcome.Err = s.applyOldEdit(edit)
+	case o.FenceOrigin != nil:
+		s.Fences.Origins, s.groupChanged = s.Fences.Origins.after(*o.FenceOrigin)
 	case o.Fence != nil:
 		s.Fences, s.groupChanged, s.outcome.Err = s.Fences.after(*o.Fence, s.checkpoint.Applied.Index)
 	case o.Reserve != nil:

@@ -47,15 +47,16 @@ func partInDoubt(t machine.Tail) machine.Tail {
 		func(e consensus.Committed) bool { return e.Index <= t.Commit })}
 }
 
-// hasWriteFromOutside reports whether a write came through another voter than one. Only there can its client have been
-// told that it failed: this voter's own clients have had no outcome. A write of an earlier release names no voter.
+// hasWriteFromOutside reports whether a write came through another node than one voter. Only there can its client have
+// been told that it failed: this voter's own clients have had no outcome.
+// A write of an earlier release names no voter.
 func hasWriteFromOutside(t machine.Tail, voter string) bool {
 	return slices.ContainsFunc(t.Entries, func(e consensus.Committed) bool {
 		if !command.IsWrite(e.Data) {
 			return false
 		}
 		w, err := command.DecodeWrite(e.Data)
-		return err != nil || w.Fencing.Ticket.Voter != voter
+		return err != nil || w.Fencing.Ticket.Voter != voter || w.Fencing.Origin != reflog.Ticket{}
 	})
 }
 

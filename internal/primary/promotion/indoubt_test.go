@@ -40,6 +40,18 @@ func storeWith(t *testing.T, refs ...string) *store.Store {
 	return st
 }
 
+// The follower may have fenced the write through the other voters, and told its client that it failed.
+func TestAFollowersWriteThroughThePromotedVoterMayHaveBeenRefused(t *testing.T) {
+	t.Parallel()
+	for origin, want := range map[reflog.Ticket]bool{{}: false, {Voter: "a", Run: 1, Number: 1}: true} {
+		fencing := reflog.Fencing{Ticket: reflog.Ticket{Voter: "p1", Run: 1, Number: 1}, Origin: origin}
+		w := command.Write{Proposal: &reflog.Proposal{Database: database, Fencing: fencing}}
+		var entry consensus.Committed
+		entry.Data = w.Encode()
+		require.Equal(t, want, hasWriteFromOutside(machine.Tail{Entries: []consensus.Committed{entry}}, "p1"))
+	}
+}
+
 func TestABranchThatAWriteOnlyChecksIsNotSetAside(t *testing.T) {
 	t.Parallel()
 	st := storeWith(t, "refs/heads/main")

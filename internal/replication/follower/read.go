@@ -13,8 +13,12 @@ import (
 
 // This file opens views for reads, within the bounds on staleness that they ask for.
 
-// maxReadWait bounds the wait for a minimum position or for a new proof.
-const maxReadWait = 10 * time.Second
+const (
+	// maxReadWait bounds the wait for a minimum position or for a new proof.
+	maxReadWait = 10 * time.Second
+	// catchUpWait bounds it for a read that can do without. A voter tries for as long.
+	catchUpWait = 5 * time.Second
+)
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
@@ -25,7 +29,29 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 	if err != nil {
 		return nil, err
 	}
+	if need.ForWriting && !need.Latest {
+		return need.Checked(f.readForWriting(ctx, need))
+	}
 	return need.Checked(f.read(ctx, need))
+}
+
+// readForWriting waits for the latest position only on a node that would answer any other read as current.
+func (f *Follower) readForWriting(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.MaxStaleness != 0 {
+		if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
+			brief, cancel := drain.WithTimeout(ctx, catchUpWait)
+			_ = f.awaitLatest(brief) // without it, the read's own bound decides
+			cancel()
+		}
+		return f.read(ctx, need)
+	}
+	view, err := f.read(ctx, need)
+	if _, outdated := view.(repo.Outdated); err != nil || outdated || view.Unproven() {
+		return view, err
+	}
+	view.Release()
+	need.Latest = true
+	return f.read(ctx, need)
 }
 
 func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) {

@@ -73,6 +73,8 @@ type Engine struct {
 	config Config
 	gms    *gms.Engine
 	repo   *vcs.Repo
+	// uplink is nil unless the node is a follower.
+	uplink repo.Uplink
 	shapes fastpath.Shapes
 	memory limits.Memory
 	locks  namedlock.Table
@@ -103,8 +105,13 @@ func New(config Config) *Engine {
 	a.Catalog.InfoSchema = informationSchema{a.Catalog.InfoSchema}
 	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
 	a.ExecBuilder.PriorityBuilder = gatekeeper{}
+	var uplink repo.Uplink
+	if follower, ok := config.Node.(repo.Uplinked); ok {
+		uplink = follower.Uplink()
+	}
 	return &Engine{
 		config: config,
+		uplink: uplink,
 		id:     rand.Text(),
 		gms:    gms.New(a, nil),
 		repo: vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes),

@@ -93,6 +93,9 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, errPanic):
 		return as(erInternal, mysql.SSUnknownSQLState, "")
 	}
+	if coded, ok := errors.AsType[*repo.CodedError](err); ok {
+		return as(coded.Number, coded.State, "")
+	}
 	return numbered(err)
 }
 

@@ -25,28 +25,30 @@ func (l *namedLocks) callsOn(name string) *lockCalls {
 
 // takes counts those of the session, as its statement sees them.
 func (l *namedLocks) takes(name string) int64 {
-	count := l.all.Takes(&l.holder, name)
+	count := l.keeper.takes(name)
 	if calls := l.calls[name]; calls != nil {
 		count -= calls.surplus
 	}
 	return count
 }
 
-// giveUp undoes takes that count.
-func (l *namedLocks) giveUp(statement sqlparser.Statement, name string, count int64) {
+// giveUp undoes takes that count, and reports whether they were valid.
+func (l *namedLocks) giveUp(statement sqlparser.Statement, name string, count int64) (valid bool) {
 	calls := l.callsOn(name)
 	calls.surplus += count
-	if !writesTables(statement) {
-		l.releaseSurplus(name, count)
+	if writesTables(statement) {
+		return l.keeper.checkValid() == nil
 	}
+	return l.releaseSurplus(name, count)
 }
 
-func (l *namedLocks) releaseSurplus(name string, count int64) {
-	for range count {
-		l.all.Release(name)
-		l.calls[name].taken--
-		l.calls[name].surplus--
+func (l *namedLocks) releaseSurplus(name string, count int64) (valid bool) {
+	if count <= 0 {
+		return true
 	}
+	l.calls[name].taken -= count
+	l.calls[name].surplus -= count
+	return l.keeper.release(name, count)
 }
 
 // forgetCalls undoes those of the statement so far. The locks stay taken, or a next run would queue for them again.

@@ -73,7 +73,8 @@ func (s *Session) Lookup(
 
 // demandsMoreThanTheNode reports whether the session may have to wait for a position or a proof that others need not.
 func (s *Session) demandsMoreThanTheNode() bool {
-	return s.settings.minPosition != 0 || s.settings.latest || s.settings.maxStaleness != 0 || s.doubt != 0
+	return s.settings.minPosition != 0 || s.settings.latest || s.settings.maxStaleness != 0 || s.doubt != 0 ||
+		s.namedLocks.takenAt != 0 || s.engine.acceptsWrites() && s.spansStatements() && !s.tx.Started()
 }
 
 // list shows the running lookup as a process. KILL ends it at its next GoesOn, and also calls cancel.

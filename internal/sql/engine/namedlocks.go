@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -16,9 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
-	"github.com/relaychain/relaychain/internal/sql/vcs"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 const (
@@ -28,16 +24,36 @@ const (
 	userCheckInterval = 500 * time.Millisecond
 )
 
-var errOtherTenure = errors.New("another node may have had that place meanwhile")
+// lockKeeper has one session's locks. Only the cluster's coordinator gives them out, so each has one holder in the whole
+// cluster, and ends with its connection.
+type lockKeeper interface {
+	// take calls beforeWait if it may have to wait. A view that has reached at shows the work of the last holder.
+	take(ctx context.Context, name string, wait time.Duration, beforeWait func()) (taken bool, at reflog.Position, _ error)
+	// holder speaks for the cluster. Unless it is to be certain, a node that cannot do so knows only of its own locks.
+	holder(ctx context.Context, name string, certain bool) (lockHolder, error)
+	// takes counts those by which the session holds a lock, and release undoes some. That reports whether they were still valid.
+	takes(name string) int64
+	release(name string, count int64) (valid bool)
+	held() []string
+	// checkValid stops the writes of a session whose locks may have been given out again.
+	checkValid() error
+	// tenure is the one in which the session holds locks, or zero.
+	tenure() uint64
+	// releaseAll leaves the keeper ready for use.
+	releaseAll()
+}
 
-// namedLocks are one session's part in GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each
-// has one holder in the whole cluster, and ends with its connection.
+// lockHolder is zero for a lock that is free.
+type lockHolder struct {
+	Exists     bool
+	Connection uint32
+}
+
+// namedLocks are one session's part in GET_LOCK and its kin.
 type namedLocks struct {
-	node  repo.Node
-	table *namedlock.Table
-	// all is the tenure in which the session holds its locks, or last looked for one.
-	all    *namedlock.Tenure
-	holder namedlock.Holder
+	keeper lockKeeper
+	// takenAt is the least position that the session may read, for the locks that it has taken.
+	takenAt reflog.Position
 	// calls is nil between statements.
 	calls map[string]*lockCalls
 	// stopWatching is set from the session's first lock until it is reset.
@@ -66,8 +82,20 @@ func (l *namedLocks) close() {
 	if l.stopWatching != nil {
 		l.stopWatching()
 		l.stopWatching = nil
-		l.all.ReleaseAll(&l.holder)
+		l.keeper.releaseAll()
 	}
+}
+
+// Tenure has the log refuse the write of a holder whose node has yet to hear that it lost its place.
+func (r rules) Tenure() uint64 { return r.s.namedLocks.keeper.tenure() }
+
+func notCoordinator(cause error) error {
+	return mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
+		"named locks are kept by one node of the cluster: %s", cause)
+}
+
+func voidLocks(cause error) error {
+	return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_LOCKS()", cause))
 }
 
 func onLocks(method func(*namedLocks, *sql.Context, []string) (any, error)) evaluator {
@@ -76,84 +104,16 @@ func onLocks(method func(*namedLocks, *sql.Context, []string) (any, error)) eval
 	}
 }
 
-func (l *namedLocks) releaseAll(ctx *sql.Context, _ []string) (any, error) {
-	var total int64
-	for _, name := range l.all.HeldBy(&l.holder) {
-		count := l.takes(name)
-		l.giveUp(sessionOf(ctx).Statement(), name, count)
-		total += count
-	}
-	return total, nil
-}
-
-// holderOf returns nil for a lock that is free, or that the statement has released.
-func (l *namedLocks) holderOf(name string) *namedlock.Holder {
-	if holder := l.all.Holder(name); holder != &l.holder || l.takes(name) > 0 {
-		return holder
-	}
-	return nil
-}
-
-// lockName checks that this node can speak for the cluster about a lock, and gives the name by which it is kept.
-func (l *namedLocks) lockName(ctx *sql.Context, name string) (string, error) {
+// lockName gives the name by which a lock is kept.
+func lockName(name string) (string, error) {
 	if length := utf8.RuneCountInString(name); length == 0 || length > maxLockName {
 		return "", mysql.NewSQLError(erLockName, "42000", "a lock's name has from 1 to %d characters", maxLockName)
 	}
-	if err := l.node.Coordinates(); err != nil {
-		return "", notCoordinator(err)
-	}
-	return strings.ToLower(name), l.confirmTenure(ctx)
-}
-
-// confirmTenure is enterTenure once the node has caught up: one that is behind may have lost its place without knowing.
-func (l *namedLocks) confirmTenure(ctx context.Context) error {
-	view, err := l.node.Read(ctx, repo.Need{Latest: true})
-	if err != nil {
-		return err
-	}
-	view.Release()
-	return l.enterTenure()
-}
-
-// enterTenure moves the session to the tenure that is in force, unless it holds locks in another.
-func (l *namedLocks) enterTenure() error {
-	err, current := l.node.Coordinates(), l.all
-	if err == nil {
-		current = l.table.Of(l.node.Sequencer().Tenure())
-	}
-	if l.holder.HoldsAny() && (err != nil || current != l.all) {
-		err = fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_LOCKS()", cmp.Or(err, errOtherTenure))
-	}
-	if err != nil {
-		return notCoordinator(err)
-	}
-	l.all = current
-	return nil
-}
-
-// Tenure has the log refuse the write of a holder whose node has yet to hear that it lost its place.
-func (r rules) Tenure() uint64 {
-	if l := &r.s.namedLocks; l.holder.HoldsAny() {
-		return l.all.Number
-	}
-	return 0
-}
-
-func notCoordinator(cause error) error {
-	return mysql.NewSQLError(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState,
-		"named locks are kept by one node of the cluster: %s", cause)
-}
-
-// checkValid stops the writes of a session whose locks another node may have given out again.
-func (l *namedLocks) checkValid() error {
-	if !l.holder.HoldsAny() {
-		return nil
-	}
-	return l.enterTenure()
+	return strings.ToLower(name), nil
 }
 
 func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
-	name, err := l.lockName(ctx, args[0])
+	name, err := lockName(args[0])
 	if err != nil {
 		return nil, err
 	}
@@ -161,67 +121,64 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	if seconds < 0 || seconds > math.MaxInt32 {
 		seconds = math.MaxInt32
 	}
-	timeout := time.NewTimer(time.Duration(seconds * float64(time.Second)))
-	defer timeout.Stop()
-	defer func() { l.all.StopWaiting(&l.holder) }()
 	s := sessionOf(ctx)
-	for {
-		if seconds > 0 && l.all.Holder(name) != &l.holder {
-			l.releaseForgotten()
-		}
-		freed, err := l.all.Take(&l.holder, name, seconds > 0)
-		if err != nil {
-			return nil, err
-		}
-		if freed == nil {
-			// What follows must see the work of the last holder, whose last write may still be on its way.
-			// One at an earlier process or in an earlier tenure has been fenced off since lockName's read.
-			if err := s.engine.repo.Settle(ctx, vcs.AllDoubts); err != nil {
-				l.all.Release(name)
-				return nil, err
-			}
-			l.callsOn(name).taken++
-			l.watchUser(s.client)
-			s.tx.behind = s.tx.unread
-			return int8(1), nil
-		}
-		if seconds > 0 {
-			s.tx.GiveUpTurns() // the holder may have to write before it lets go
-		}
-		select {
-		case <-freed:
-			l.all.StopWaiting(&l.holder)
-			if err := l.confirmTenure(ctx); err != nil { // it may have ended meanwhile
-				return nil, err
-			}
-		case <-timeout.C:
-			return int8(0), nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	if seconds > 0 && l.keeper.takes(name) == 0 {
+		l.releaseForgotten()
 	}
+	// The holder may have to write before it lets go.
+	taken, at, err := l.keeper.take(ctx, name, time.Duration(seconds*float64(time.Second)), s.tx.GiveUpTurns)
+	if err != nil {
+		return nil, err
+	} else if !taken {
+		return int8(0), nil
+	}
+	l.callsOn(name).taken++
+	l.watchUser(s.client)
+	l.takenAt, s.tx.behind = max(l.takenAt, at), s.tx.unread
+	return int8(1), nil
+}
+
+// holderOf takes a lock that the statement has released for free.
+func (l *namedLocks) holderOf(ctx context.Context, name string, certain bool) (lockHolder, error) {
+	holder, err := l.keeper.holder(ctx, name, certain)
+	if l.keeper.takes(name) > 0 && l.takes(name) == 0 {
+		return lockHolder{}, err
+	}
+	return holder, err
 }
 
 func (l *namedLocks) releaseLock(ctx *sql.Context, args []string) (any, error) {
 	name := strings.ToLower(args[0])
-	void := l.enterTenure() != nil
-	switch l.holderOf(name) {
-	case nil:
-		return nil, nil
-	case &l.holder:
-		if l.giveUp(sessionOf(ctx).Statement(), name, 1); !void {
+	if l.takes(name) > 0 {
+		if valid := l.giveUp(sessionOf(ctx).Statement(), name, 1); valid {
 			return int8(1), nil
 		}
+	} else if holder, err := l.holderOf(ctx, name, false); err != nil || !holder.Exists {
+		return nil, err
 	}
 	return int8(0), nil
 }
 
-func (l *namedLocks) isUsedLock(ctx *sql.Context, args []string) (any, error) {
-	name, err := l.lockName(ctx, args[0])
-	if holder := l.holderOf(name); holder != nil && err == nil {
-		return holder.Connection, nil
+func (l *namedLocks) releaseAll(ctx *sql.Context, _ []string) (any, error) {
+	var total int64
+	for _, name := range l.keeper.held() {
+		count := l.takes(name)
+		l.giveUp(sessionOf(ctx).Statement(), name, count)
+		total += count
 	}
-	return nil, err
+	return total, nil
+}
+
+func (l *namedLocks) isUsedLock(ctx *sql.Context, args []string) (any, error) {
+	name, err := lockName(args[0])
+	if err != nil {
+		return nil, err
+	}
+	holder, err := l.holderOf(ctx, name, true)
+	if err != nil || !holder.Exists {
+		return nil, err
+	}
+	return holder.Connection, nil
 }
 
 func (l *namedLocks) isFreeLock(ctx *sql.Context, args []string) (any, error) {

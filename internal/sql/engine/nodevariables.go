@@ -43,6 +43,11 @@ func publishNodeVariables(node repo.Node, settings map[string]any) {
 		// This fails only for a value that the variable cannot hold, and then the default is shown.
 		_ = sql.SystemVariables.AssignValues(map[string]any{name: value})
 	}
+	PublishReadOnly(node)
+}
+
+// PublishReadOnly must be called again whenever the node begins or ceases to take writes.
+func PublishReadOnly(node repo.Node) {
 	stage, err := node.NewStage()
 	if err == nil {
 		stage.Close()

@@ -261,10 +261,10 @@ func (s boundaries) mayReadAt(lock *readLock) error {
 	return nil
 }
 
-// checkWritesSince refuses a lock's position if its program has since written at any primary. A follower may lack such a
-// write anyway, but a primary shows all that is confirmed.
+// checkWritesSince refuses a lock's position if its program has since written at any node. A follower may lack such a
+// write anyway, but a node that takes writes shows their users all that is confirmed.
 func (s boundaries) checkWritesSince(ctx *sql.Context, lock *readLock) error {
-	if s.engine.config.Node.Sequencer() == nil {
+	if s.engine.config.Node.Sequencer() == nil && !s.engine.acceptsWrites() {
 		return nil
 	}
 	view, err := s.tx.View(ctx)

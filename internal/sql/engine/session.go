@@ -25,6 +25,8 @@ import (
 type Client struct {
 	ID            uint32
 	User, Address string
+	// Password is kept only on a follower, whose voter checks it again.
+	Password string
 	// Process tells the client from others on its host, unless it is empty.
 	Process string
 	// Rights is asked at each statement.
@@ -42,8 +44,10 @@ type Client struct {
 // Session is the state of one connection. Its methods are for one goroutine at a time.
 type Session struct {
 	*sql.BaseSession
-	engine   *Engine
-	client   Client
+	engine *Engine
+	client Client
+	// visit is nil on a voter.
+	visit    repo.Visit
 	activity activity
 	readLock offeredLock
 	// ended is closed after the last statement, once the session holds nothing.
@@ -119,8 +123,12 @@ var _ sql.TransactionSession = (*Session)(nil)
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
 	s := &Session{engine: e, client: client, ended: make(chan struct{})}
-	s.namedLocks = namedLocks{node: e.config.Node, table: &e.locks, all: e.locks.Of(0)}
-	s.namedLocks.holder = namedlock.Holder{Connection: client.ID}
+	if s.client.Password = ""; e.uplink == nil {
+		s.namedLocks.keeper = e.newKeptLocks(namedlock.Holder{Connection: client.ID})
+	} else {
+		s.visit = e.uplink.NewVisit(client.User, client.Password)
+		s.namedLocks.keeper = &distantLocks{engine: e, visit: s.visit, connection: client.ID}
+	}
 	s.lookups.task.User = client.User
 	s.start()
 	s.activity.since = time.Now()

@@ -73,9 +73,10 @@ type rules struct{ s *Session }
 
 func (r rules) Need() repo.Need {
 	settings := &r.s.settings
+	writes, mayWriteLater := r.writesFromHere()
 	need := repo.Need{
-		MinPosition: max(settings.minPosition, r.s.lastWrite), Kept: settings.minPosition, Latest: settings.latest,
-		MaxStaleness: settings.maxStaleness,
+		MinPosition: max(settings.minPosition, r.s.lastWrite, r.s.namedLocks.takenAt), Kept: settings.minPosition,
+		Latest: settings.latest || writes, ForWriting: mayWriteLater, MaxStaleness: settings.maxStaleness,
 	}
 	if r.s.mayReadOutdated() {
 		need.MaxOutdated = repo.AnyAge
@@ -107,7 +108,7 @@ func (r rules) MayWrite() error {
 	if r.s.locks.onlyRead() {
 		return errReadLocked
 	}
-	if err := r.s.namedLocks.checkValid(); err != nil {
+	if err := r.s.namedLocks.keeper.checkValid(); err != nil {
 		return err
 	}
 	return r.s.client.require(access.ReadWrite, r.s.current.rights.Highest(), "writing")
@@ -122,6 +123,8 @@ func (r rules) Wrote(position reflog.Position) {
 func (r rules) Program() repo.Program { return r.s.programDigest() }
 
 func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }
+
+func (r rules) Visit() repo.Visit { return r.s.visit }
 
 // InTransaction reports whether the next statement continues a transaction.
 func (s *Session) InTransaction() bool {

@@ -48,6 +48,15 @@ func Check(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool,
 	return nil
 }
 
+// CheckEdit is Check for a root value that is to follow another, in a commit that has yet to be made.
+func CheckEdit(ctx context.Context, chunks chunk.Getter, base, root chunk.Addr) error {
+	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}}
+	if _, err := commit.LoadRoot(ctx, p.source(), root); err != nil {
+		return err
+	}
+	return p.checkTables(ctx, []chunk.Addr{base}, root)
+}
+
 type push struct {
 	store table.Store
 	had   func(chunk.Addr) (bool, error)
@@ -84,10 +93,14 @@ func (p push) checkMove(ctx context.Context, from, to chunk.Addr) error {
 	} else if len(bases) == 0 {
 		bases = []chunk.Addr{{}}
 	}
-	if err := p.checkRows(ctx, bases, head.Root); err != nil {
+	return p.checkTables(ctx, bases, head.Root)
+}
+
+func (p push) checkTables(ctx context.Context, bases []chunk.Addr, root chunk.Addr) error {
+	if err := p.checkRows(ctx, bases, root); err != nil {
 		return err
 	}
-	return p.checkConstraints(ctx, bases, head.Root)
+	return p.checkConstraints(ctx, bases, root)
 }
 
 // walk visits head, and once each the parents of a commit for which visit returns true.

@@ -18,7 +18,7 @@ const (
 
 // logIn gives the connection a new session, at its start or for COM_CHANGE_USER. After an error it must be closed.
 func (c *client) logIn(login wire.Login) error {
-	rights, err := c.authenticate(login)
+	rights, password, err := c.authenticate(login)
 	if err != nil {
 		return err
 	}
@@ -33,6 +33,7 @@ func (c *client) logIn(login wire.Login) error {
 	c.session = c.server.engine.NewSession(engine.Client{
 		ID:         c.id,
 		User:       login.User,
+		Password:   password,
 		Address:    c.socket.RemoteAddr().String(),
 		Process:    c.conn.Process,
 		Rights:     rights,
@@ -72,34 +73,34 @@ func (c *client) giveUpPlace() {
 	}
 }
 
-func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, err error) {
+func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, password string, err error) {
 	options := &c.server.options
 	refuse := func(number int, cause string) error {
 		c.server.refused.Add(1)
 		return mysql.NewSQLError(number, mysql.SSAccessDeniedError, "Access denied for user '%s'%s", login.User, cause)
 	}
 	if options.RequireTLS && !c.conn.Has(mysql.CapabilityClientSSL) {
-		return nil, refuse(erSecureTransportRequired, ": this node takes only connections with TLS")
+		return nil, "", refuse(erSecureTransportRequired, ": this node takes only connections with TLS")
 	}
-	password, err := c.conn.AskPassword(login, c.server.passwordKey)
+	password, err = c.conn.AskPassword(login, c.server.passwordKey)
 	switch {
 	case errors.Is(err, wire.ErrNoPlugins) && options.Users != nil:
 		c.server.refused.Add(1)
-		return nil, mysql.NewSQLError(erNotSupportedAuthMode, "08004", "%v", err)
+		return nil, "", mysql.NewSQLError(erNotSupportedAuthMode, "08004", "%v", err)
 	case err != nil && !isUnsentPassword(err):
-		return nil, err
+		return nil, "", err
 	case options.Users == nil:
-		return access.Fixed(login.User, access.Admin), nil
+		return access.Fixed(login.User, access.Admin), password, nil
 	case err != nil:
-		return nil, refuse(mysql.ERAccessDeniedError, ": "+err.Error())
+		return nil, "", refuse(mysql.ERAccessDeniedError, ": "+err.Error())
 	}
 	rights, err = access.LoginFrom(options.Users, c.socket.RemoteAddr().String(), login.User, password)
 	if errors.Is(err, access.ErrBusy) {
-		return nil, mysql.NewSQLError(mysql.ERConCount, "08004", "Too many connections: %v", err)
+		return nil, "", mysql.NewSQLError(mysql.ERConCount, "08004", "Too many connections: %v", err)
 	} else if err != nil {
-		return nil, refuse(mysql.ERAccessDeniedError, "")
+		return nil, "", refuse(mysql.ERAccessDeniedError, "")
 	}
-	return rights, nil
+	return rights, password, nil
 }
 
 // isUnsentPassword tells the errors after which the conversation can go on.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -29,7 +30,24 @@ type testServer struct {
 	address string
 }
 
+var throughFollower = flag.Bool("follower", false,
+	"serve every test's clients at a follower; tests that look into the voter's way of landing then fail")
+
 func serve(t testing.TB, options Options) testServer {
+	if *throughFollower || strings.HasPrefix(t.Name(), "TestAtAFollower/") {
+		return serveAt(t, options).follower()
+	}
+	return serveAt(t, options)
+}
+
+// follower serves a follower that sends its writes to s.
+func (s testServer) follower() testServer {
+	options := s.options
+	options.Node = repotest.Follower{Node: options.Node, Users: options.Users, NewGuest: s.NewGuest}
+	return serveAt(s.t, options)
+}
+
+func serveAt(t testing.TB, options Options) testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	options.Listener, options.Logger = listener, slog.New(slog.NewTextHandler(t.Output(), nil))

@@ -113,7 +113,7 @@ func TestASecondRunThatWaitsForANamedLockKeepsNoWriterWaiting(t *testing.T) {
 	}
 }
 
-var lockWait = regexp.MustCompile(`\[select.*\]:\n.*\.getLock\(`)
+var lockWait = regexp.MustCompile(`\[select.*\]:\n.*keptLocks\)\.take\(`)
 
 func isWaitingForANamedLock() bool {
 	var stacks strings.Builder

@@ -301,3 +301,9 @@ func (s *Server) forget(socket *socket, how ending) {
 	s.status.noteEnd(&socket.counters, how)
 	s.open.Done()
 }
+
+// NewGuest stands in for a session of a follower, on a voter.
+func (s *Server) NewGuest() access.Guest { return s.engine.NewGuest() }
+
+// Reconfigured follows a change of the node's settings.
+func (s *Server) Reconfigured() { engine.PublishReadOnly(s.options.Node) }

@@ -29,6 +29,8 @@ type Counters interface {
 	Skip(table string, next uint64)
 	// Peek gives the value that would probably be drawn next, or zero.
 	Peek(table string) uint64
+	// PassOn is Peek for a table that takes another name. A follower asks a voter, and may fail.
+	PassOn(ctx context.Context, table string) (uint64, error)
 	// Restart is told of a new table, which may count from 1 if no branch has one of its name.
 	Restart(ctx context.Context, table string) error
 }
@@ -166,7 +168,7 @@ func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Ren
 		return 0, err
 	}
 	next, err := c.nextNamed(ctx, root.Tables, name)
-	if err != nil || renamed == nil || head.Root == renamed.root.base.addr {
+	if err != nil || renamed == nil || renamed.root == nil || head.Root == renamed.root.base.addr {
 		return next, err
 	}
 	elsewhere, err := renamed.nextIn(ctx, c.Cache, root)

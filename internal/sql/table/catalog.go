@@ -140,9 +140,14 @@ func (r *Root) RenameTable(ctx *sql.Context, oldName, newName string) error {
 		r.version = before
 		return err
 	}
-	if next := r.store.Counters.Peek(oldName); table.layout.AutoIncrement >= 0 && next > table.autoIncrement {
-		table = table.copy()
-		table.autoIncrement = next
+	if table.layout.AutoIncrement >= 0 {
+		if next, err := r.store.Counters.PassOn(ctx, oldName); err != nil {
+			r.version = before
+			return err
+		} else if next > table.autoIncrement {
+			table = table.copy()
+			table.autoIncrement = next
+		}
 	}
 	if err := r.store.Counters.Restart(ctx, newName); err != nil {
 		r.version = before

@@ -58,8 +58,10 @@ func (c counters) GiveBack(table string, from, to uint64) {
 	}
 }
 
-func (c counters) Skip(table string, next uint64) { c[table] = max(c[table], next) }
-func (c counters) Peek(table string) uint64       { return c[table] }
+func (c counters) Skip(table string, next uint64)                         { c[table] = max(c[table], next) }
+func (c counters) PassOn(_ context.Context, table string) (uint64, error) { return c[table], nil }
+
+func (c counters) Peek(table string) uint64 { return c[table] }
 
 func (c counters) Restart(_ context.Context, table string) error {
 	delete(c, table)

@@ -32,6 +32,15 @@ func (r *Renamed) Names() []string {
 	return slices.Sorted(maps.Keys(r.found))
 }
 
+// KnownAs gives a table the other names that another node has found for it. It looks for no more.
+func KnownAs(names []string) *Renamed {
+	r := &Renamed{}
+	for _, name := range names {
+		r.found.add(name)
+	}
+	return r
+}
+
 // nextIn is above the values that the table has had under any other name in a root value.
 func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) (highest uint64, _ error) {
 	own := r.root.tablesOf(r.root.base)

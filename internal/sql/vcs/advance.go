@@ -80,7 +80,7 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	}
 	next.names = c.names
 	next.Root.Succeed(c.Root)
-	t.repo.rivals.guard(c)
+	t.repo.rivals.guard(t, c)
 	if !c.Root.Dirty() {
 		return next, t.repo.rivals.checkFootprint(ctx, t.view, c, next.Commit.Root)
 	}

@@ -95,6 +95,9 @@ func (c *change) send(ctx context.Context) error {
 
 // awaitTurns takes those of the contested refs that the change moves, or it would spoil the work of whoever holds one.
 func (c *change) awaitTurns(ctx context.Context) error {
+	if c.repo.uplink != nil { // its Guest does so
+		return nil
+	}
 	for _, u := range c.proposal.Updates {
 		ref := reflog.Ref{Database: c.proposal.Database, Name: u.Name}
 		if u.Expect.Exists() && u.Target != u.Expect.Target && !u.Target.IsZero() && c.repo.sequencer.Contested(ref) {

@@ -48,7 +48,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	}
 	for _, c := range t.checkouts {
 		if !options.Repeatable {
-			t.repo.rivals.guard(c)
+			t.repo.rivals.guard(t, c)
 		}
 	}
 	c := cmp.Or(t.Edited(), options.Branch)
@@ -90,7 +90,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 		d.editBytes = written
 	}
 	d.Meta, d.amend, d.Repeatable, d.Touched = options.Meta, options.Amend, options.Repeatable, touched
-	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
+	d.Adoption, d.alteration = adopted, options.Alteration.of(c, countersOf(t, c.Database))
 	if err := t.buildAhead(ctx, &d); err != nil {
 		return Outcome{}, err
 	}
@@ -129,14 +129,14 @@ func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, e
 	p.Author, p.Fencing.Tenure = rights.Author, t.owner.Tenure()
 	var position reflog.Position
 	err = t.onPremise(ctx, &p.Fencing, func() (err error) {
-		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
+		position, err = submitStaged(ctx, t, p)
 		return err
 	})
 	t.repo.doubts.note(err)
 	if err == nil {
 		t.owner.Wrote(position)
-	} else if applied, unknown := t.repo.sequencer.Applied(ctx, 0); unknown == nil {
-		t.refusedAt = applied.Head().Position
+	} else if applied, unknown := t.repo.progress.Applied(ctx, 0); unknown == nil {
+		t.refusedAt = max(t.refusedAt, applied.Head().Position)
 		applied.Release()
 	}
 	return position, err

@@ -47,6 +47,8 @@ type supplies struct {
 type supply struct {
 	mu  sync.Mutex
 	era uint64
+	// life takes the place of era on a follower.
+	life counterLife
 	// The values from next up to end are this node's to give. If next is the greater, all below it are taken.
 	next, end uint64
 	// skipped is above every value that is known to have come from elsewhere.
@@ -346,6 +348,8 @@ func (c counters) Peek(table string) uint64 {
 	}
 	return max(s.next, counter.Next)
 }
+
+func (c counters) PassOn(_ context.Context, table string) (uint64, error) { return c.Peek(table), nil }
 
 // Restart drops the counter of a name that no branch uses any more. The branches are read after the counter, so a table
 // that has drawn from it is among them, or was dropped.

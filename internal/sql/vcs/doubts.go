@@ -13,7 +13,7 @@ import (
 // A write whose outcome is unknown may still be on its way to the log, where no read barrier sees it. A look that does
 // not find it is final only once the write is settled: it has landed, or never will.
 
-// Doubt numbers a voter's writes of unknown outcome, from 1.
+// Doubt numbers a node's writes of unknown outcome, from 1.
 type Doubt uint64
 
 // AllDoubts stands for those that there are so far.
@@ -21,7 +21,7 @@ const AllDoubts Doubt = math.MaxUint64
 
 type doubts struct{ raised, settled atomic.Uint64 }
 
-// note takes the error of each write that this voter has submitted or forwarded.
+// note takes the error of each write that this node has submitted or forwarded.
 func (d *doubts) note(err error) {
 	if errors.Is(err, repo.ErrUnknownOutcome) {
 		d.raised.Add(1)
@@ -36,15 +36,22 @@ func (r *Repo) LastDoubt() Doubt { return Doubt(r.doubts.raised.Load()) }
 // Settle returns once the writes up to a doubt are settled, or else fails with repo.ErrStale.
 func (r *Repo) Settle(ctx context.Context, upTo Doubt) error {
 	d := &r.doubts
-	if !d.open(upTo) {
+	if !d.open(upTo) && (r.uplink == nil || upTo != AllDoubts) { // an uplink also knows those of an earlier process
 		return nil
 	}
 	raised, settled := d.raised.Load(), d.settled.Load()
-	if err := r.sequencer.Fence(ctx); err != nil { // only the text is kept, since the fence's own outcome is of no concern
+	if err := r.fence(ctx); err != nil { // only the text is kept, since the fence's own outcome is of no concern
 		return fmt.Errorf("%w: a write whose outcome is unknown may still land: %s", repo.ErrStale, err.Error())
 	}
 	for settled < raised && !d.settled.CompareAndSwap(settled, raised) {
 		settled = d.settled.Load()
 	}
 	return nil
+}
+
+func (r *Repo) fence(ctx context.Context) error {
+	if r.uplink != nil {
+		return r.uplink.Settle(ctx)
+	}
+	return r.sequencer.Fence(ctx)
 }

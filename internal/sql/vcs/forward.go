@@ -36,6 +36,9 @@ type response struct {
 	FalsePremise bool              `cbor:",omitempty"`
 	HeldAt       *reflog.Position  `cbor:",omitempty"`
 	Drawn        *uint64           `cbor:",omitempty"`
+	// These are only for a follower. Life goes with Drawn.
+	Life  *counterLife `cbor:",omitempty"`
+	Lacks bool         `cbor:",omitempty"`
 }
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
@@ -78,11 +81,18 @@ func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
 	return landing{}, errMustHold
 }
 
-// findOutcome looks for a draft's entry in the log. If there is none once its ticket is void, there never will be.
+// findOutcome voids a draft's ticket, and looks for its entry.
 func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.UnansweredError) (landing, error) {
 	r.sequencer.Abandon(d.Fencing.Ticket)
-	void := r.sequencer.Fence(ctx) == nil
-	switch landed, whole := r.searchLog(ctx, d); {
+	return r.lookFor(ctx, d.Request, d.Position, r.sequencer.Fence(ctx) == nil, unanswered)
+}
+
+// lookFor finds the entry of a write that was sent after a position. If there is none though the write is void, there never
+// will be, and it fails with errOvertaken.
+func (r *Repo) lookFor(
+	ctx context.Context, request reflog.RequestID, after reflog.Position, void bool, unanswered *repo.UnansweredError,
+) (landing, error) {
+	switch landed, whole := r.searchLog(ctx, request, after); {
 	case landed.Position != 0:
 		return landed, nil
 	case void && whole:
@@ -91,18 +101,22 @@ func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.Unansw
 	return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
 }
 
-// searchLog reads the entries after the draft's position. whole is false if this voter lacks some of them.
-func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, whole bool) {
-	view, err := r.sequencer.Applied(ctx, 0)
+// searchLog reads the entries after a position. whole is false if this node lacks some of them, or if a promotion is among
+// them, which may have set the write aside under another name.
+func (r *Repo) searchLog(ctx context.Context, request reflog.RequestID, after reflog.Position) (_ landing, whole bool) {
+	view, err := r.progress.Applied(ctx, 0)
 	if err != nil {
 		return landing{}, false
 	}
 	defer view.Release()
-	for event, err := range view.Events(d.Position) {
+	if view.Head().Epoch.Start > after {
+		return landing{}, false
+	}
+	for event, err := range view.Events(after) {
 		if err != nil || event.Resync {
 			return landing{}, false
 		}
-		if event.Request == d.Request {
+		if event.Request == request {
 			own := event.Changes[0]
 			return landing{Before: own.Old, Head: own.New, Position: event.Position}, true
 		}
@@ -194,8 +208,16 @@ func (r *Repo) drawForwarded(ctx context.Context, want drawRequest) response {
 	return response{Drawn: &first}
 }
 
-// replaySessions stand in for the sessions of other voters. They are slow to make.
+// replaySessions stand in for the sessions of other nodes. They are slow to make.
 var replaySessions = sync.Pool{New: func() any { return sql.NewBaseSession() }}
+
+func replayContext(ctx context.Context) (_ *sql.Context, done func()) {
+	session := replaySessions.Get().(*sql.BaseSession)
+	return sql.NewContext(ctx, sql.WithSession(session)), func() {
+		session.ClearWarnings()
+		replaySessions.Put(session)
+	}
+}
 
 func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) response {
 	if d.Fencing.Premise.NeedsQuiet() && !r.isQuietSince(ctx, d) {
@@ -205,11 +227,9 @@ func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) res
 		r.rivals.moves.follow(view)
 		view.Release()
 	}
-	session := replaySessions.Get().(*sql.BaseSession)
-	defer replaySessions.Put(session)
-	defer session.ClearWarnings()
+	replayCtx, done := replayContext(ctx)
+	defer done()
 	d.stage, d.chunks = &meteredStage{Stage: stage, limit: r.maxBytes}, stage
-	replayCtx := sql.NewContext(ctx, sql.WithSession(session))
 	for range maxQueuedTries {
 		landed, err := r.enqueue(replayCtx, d)
 		if err == nil {

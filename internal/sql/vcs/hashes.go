@@ -81,7 +81,9 @@ func (t *Tx) oldCommit(ctx context.Context, addr chunk.Addr) (*commit.Commit, er
 	if err != nil {
 		return nil, err
 	}
-	if !present {
+	if !present && (visitor{t}).voterLacks(ctx, addr) {
+		return nil, nil
+	} else if !present {
 		t.readThrough()
 	}
 	return t.storedCommit(ctx, addr)

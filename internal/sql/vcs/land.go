@@ -30,9 +30,12 @@ func (d *draft) fitsQueue() bool {
 // land makes the commit of a draft.
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !d.amend && len(t.turns)+len(t.watches) == 0 && d.fitsQueue() &&
+	plain := !d.amend && len(t.turns)+len(t.watches) == 0 &&
 		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
-	ownBytes := d.stage.size()
+	if t.repo.uplink != nil {
+		return visitor{t}.land(ctx, c, d, plain)
+	}
+	queued, ownBytes := plain && d.fitsQueue(), d.stage.size()
 	if t.place != nil {
 		if landed, err := t.landInPlace(ctx, d, queued); !errors.Is(err, errOvertaken) {
 			return landed, err
@@ -116,7 +119,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		if p.Watches, err = t.checkWatches(ctx, p.Database); err != nil {
 			return landing{}, err
 		}
-		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
+		position, err = submitStaged(ctx, t, p)
 		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
 			return landing{Before: own.Expect.Target, Head: own.Target, Position: position}, err
 		}
@@ -128,7 +131,7 @@ func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (r
 	if err := ctx.Err(); err != nil {
 		return nil, branchHead{}, err
 	}
-	view, err := t.repo.sequencer.Applied(ctx, atLeast)
+	view, err := t.repo.progress.Applied(ctx, atLeast)
 	if err != nil {
 		return nil, branchHead{}, err
 	}

@@ -24,6 +24,7 @@ func (*admin) Doubt() (none Doubt)             { return none }
 func (*admin) Rights() (*access.Rights, error) { return &access.Rights{Role: access.Admin}, nil }
 func (*admin) MayWrite() error                 { return nil }
 func (*admin) Tenure() uint64                  { return 0 }
+func (*admin) Visit() repo.Visit               { return nil }
 func (*admin) Program() (none repo.Program)    { return none }
 func (*admin) Wrote(reflog.Position)           {}
 func (a *admin) OwnWrites() *OwnWrites         { return &a.own }

@@ -73,7 +73,7 @@ func (s *mergeSource) guard(p *reflog.Proposal, merged chunk.Addr) {
 
 // guardSource is for a merge that is submitted outside the queue.
 func (c *change) guardSource(ctx context.Context, theirs Revision) error {
-	view, err := c.repo.sequencer.Applied(ctx, c.Position())
+	view, err := c.repo.progress.Applied(ctx, c.Position())
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type place struct {
 // Requeue is Reopen for a statement that only writes rows. Vouch must follow the next run and its Commit.
 func (t *Tx) Requeue(ctx context.Context) error {
 	ref := t.clashed.Ref
-	if t.requeued || len(t.checkouts) != 1 || len(t.turns)+len(t.watches) > 0 ||
+	if t.requeued || t.repo.uplink != nil || len(t.checkouts) != 1 || len(t.turns)+len(t.watches) > 0 ||
 		t.stage.size()+int64(t.checkouts[0].Root.PendingBytes()) > maxQueuedBytes/2 {
 		return t.Reopen(ctx)
 	}

@@ -45,9 +45,9 @@ type rivals struct {
 	summaries summaries
 }
 
-// guard begins the check of a checkout, if it has anything at stake. A follower lands nothing, and may lack the log.
-func (r *rivals) guard(c *Checkout) {
-	if r.repo.sequencer != nil && c.Branch != "" && (c.Root.Dirty() || len(c.Root.Footprint()) > 0) {
+// guard begins the check of a checkout, if it has anything at stake. A node that lands nothing may lack the log.
+func (r *rivals) guard(t *Tx, c *Checkout) {
+	if (t.stage != nil || r.repo.takesWrites()) && c.Branch != "" && (c.Root.Dirty() || len(c.Root.Footprint()) > 0) {
 		position := c.view.Head().Position
 		c.rivals = &rivalCheck{Read: position, Passed: position}
 	}
@@ -84,7 +84,7 @@ func (r *rivals) areManyElsewhere(ctx context.Context, d *draft) bool {
 	return !known
 }
 
-// checkIfSummarized is for a draft that may go to the leader, which lacks this voter's summaries.
+// checkIfSummarized is for a draft that may go to another node, which lacks this one's summaries.
 func (r *rivals) checkIfSummarized(ctx *sql.Context, d *draft) error {
 	if d.Rivals == nil || !r.summaries.follow(d.Ref, d.Rivals.Passed) {
 		return nil
@@ -107,7 +107,7 @@ func (r *rivals) checkApplied(ctx *sql.Context, d *draft) error {
 	if d.Rivals == nil {
 		return nil
 	}
-	view, err := r.repo.sequencer.Applied(ctx, d.Position)
+	view, err := r.repo.progress.Applied(ctx, d.Position)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (c counters) noteUnused(name string, values valueRange) {
 func (c counters) Spare(name string) (from, to uint64) {
 	for t := c.tx; len(t.spare) > 0; {
 		next := t.spare[0]
-		if t.spare = t.spare[1:]; next.counter == c.name(name) && next.era == c.era(name) {
+		if t.spare = t.spare[1:]; next.counter == c.name(name) && next.era != 0 && next.era == c.era(name) {
 			c.noteDrawn(name, next.valueRange)
 			return next.from, next.to
 		}
@@ -44,4 +44,15 @@ func (c counters) Spare(name string) (from, to uint64) {
 	return 0, 0
 }
 
-func (c counters) era(name string) uint64 { return c.tx.repo.node.Counters().Counter(c.name(name)).Era }
+// era changes whenever a counter begins anew. A follower goes by its ceiling. It is zero if that is unknown.
+func (c counters) era(name string) uint64 {
+	if group := c.tx.repo.node.Counters(); group != nil {
+		return group.Counter(c.name(name)).Era
+	}
+	s, err := c.lockBorrowed(name)
+	if err != nil {
+		return 0
+	}
+	defer s.mu.Unlock()
+	return uint64(s.life.Ceiling)
+}

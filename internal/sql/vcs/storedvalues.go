@@ -47,7 +47,8 @@ func (t *Tx) OutlastStatement() {
 	}
 }
 
-// viewForDraw has every key that was confirmed before the statement began.
+// viewForDraw has every key that was confirmed before the statement began. On a follower, where that would cost each INSERT a
+// round trip, it has those from before the transaction, and all that have arrived since.
 func (t *Tx) viewForDraw(ctx context.Context) (repo.View, error) {
 	if !t.mayLackKeys {
 		// A run on a view that is behind would waste its values. The leader's is so only after an election.
@@ -56,7 +57,7 @@ func (t *Tx) viewForDraw(ctx context.Context) (repo.View, error) {
 				return nil, err
 			}
 		}
-		return t.repo.sequencer.Applied(ctx, t.Position())
+		return t.repo.progress.Applied(ctx, t.Position())
 	}
 	view, err := t.repo.node.Read(ctx, repo.Need{MinPosition: t.Position()})
 	t.mayLackKeys = err != nil

@@ -46,10 +46,10 @@ type subscription struct {
 	needsWhereabouts, ended bool
 }
 
-// KeepUp is for a transaction that may write, and waits for its next statement. Until it is closed, the voter summarizes
+// KeepUp is for a transaction that may write, and waits for its next statement. Until it is closed, the node summarizes
 // what others do to its branches.
 func (r *Repo) KeepUp(t *Tx) {
-	if r.sequencer == nil {
+	if !r.takesWrites() || r.MayWait() { // where chunks are read through, the voter checks for less
 		return
 	}
 	for _, c := range t.checkouts {
@@ -132,9 +132,9 @@ func (ss *summarizers) leave(s *subscription) {
 func (s *summarizer) run(ctx context.Context, r *rivals, after reflog.Position) {
 	defer close(s.stopped)
 	reading := sql.NewContext(ctx, sql.WithSession(sql.NewBaseSession()))
-	for w := windowAfter(s.ref, 0, after); r.repo.sequencer.Await(ctx, w.end()) == nil && ctx.Err() == nil; w.start = w.end() {
+	for w := windowAfter(s.ref, 0, after); r.repo.progress.Await(ctx, w.end()) == nil && ctx.Err() == nil; w.start = w.end() {
 		_ = parallel.Contain(slog.Default(), func() error {
-			view, err := r.repo.sequencer.Applied(ctx, w.end())
+			view, err := r.repo.progress.Applied(ctx, w.end())
 			if err != nil {
 				return err
 			}

@@ -49,6 +49,9 @@ func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref)
 
 func (t *Tx) takeTurns(ctx context.Context, refs []reflog.Ref) error {
 	t.releaseTurns()
+	if t.repo.uplink != nil {
+		return visitor{t}.takeTurns(ctx, refs)
+	}
 	for _, ref := range refs {
 		turn, given := t.repo.holdAtLeader(ctx, ref)
 		if !given {

@@ -26,7 +26,7 @@ var (
 	ErrNotFound     = errors.New("not found")
 	ErrExists       = errors.New("already exists")
 	ErrNotBranch    = errors.New("only a branch can be written")
-	ErrTooLarge     = errors.New("the transaction is too large")
+	ErrTooLarge     = repo.ErrTooLarge
 	ErrMergeRefused = errors.New("merge refused")
 	// ErrRightsChanged ends a transaction.
 	ErrRightsChanged = errors.New("access is denied to the open transaction")
@@ -44,8 +44,10 @@ type Repo struct {
 	node    repo.Node
 	// mirroring may be nil.
 	mirroring repo.Mirroring
-	// sequencer is nil on a follower, where no write gets as far as using it.
+	// sequencer is nil on a follower, whose writes take the uplink. That is nil on a voter. progress is either of them.
 	sequencer repo.Sequencer
+	uplink    repo.Uplink
+	progress  repo.Progress
 	maxBytes  int64
 	tempDir   string
 	nodes     *tree.Cache
@@ -78,7 +80,11 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	r.rivals.repo = r
 	r.mirroring, _ = node.(repo.Mirroring)
 	if r.sequencer != nil {
+		r.progress = r.sequencer
 		r.sequencer.Serve(r.answer)
+	} else if follower, ok := node.(repo.Uplinked); ok {
+		r.uplink = follower.Uplink()
+		r.progress = r.uplink
 	}
 	return r
 }
@@ -101,6 +107,8 @@ type Owner interface {
 	Wrote(reflog.Position)
 	// OwnWrites is kept up to date by the session's transactions.
 	OwnWrites() *OwnWrites
+	// Visit is asked only on a follower.
+	Visit() repo.Visit
 }
 
 // Tx is a transaction, for one goroutine. Its position is fixed by the first read.
@@ -267,6 +275,9 @@ func (t *Tx) read(ctx context.Context) (repo.View, error) {
 		return nil, err
 	}
 	t.need = t.owner.Need()
+	if t.repo.uplink != nil && len(t.turns) > 0 { // the turn's position is new enough, and spares the others a round trip
+		t.need.Latest, t.need.ForWriting, t.need.MinPosition = false, false, max(t.need.MinPosition, t.turns[0].position)
+	}
 	return t.admit(t.repo.node.Read(ctx, t.need))
 }
 
@@ -350,29 +361,37 @@ func (t *Tx) OpenCommit(ctx context.Context, database string, c *commit.Commit) 
 
 // openRevision returns a Checkout that Commit does not know of.
 func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, error) {
+	c := &Checkout{Revision: revision, view: t.view}
 	store := t.store(revision.Database)
-	if revision.Branch == "" {
-		store.Writable = func() (chunk.ReadWriter, error) {
-			return nil, fmt.Errorf("%s/%s is read-only: %w", revision.Database, revision.Commit.Addr, ErrNotBranch)
-		}
-	} else if t.rights.Role < access.ReadWrite {
-		// The primary would refuse the commit. This says so sooner, and before any AUTO_INCREMENT value is used up.
-		store.Writable = func() (chunk.ReadWriter, error) {
-			stage, err := t.writable()
-			return stage, cmp.Or(err, t.rights.Require(access.ReadWrite, revision.Source.Ref))
-		}
-	}
+	store.Writable = func() (chunk.ReadWriter, error) { return c.writableIn(t) }
 	root, err := table.Open(ctx, store, revision.Commit.Root)
 	if err != nil {
 		return nil, err
 	}
-	return &Checkout{Revision: revision, Root: root, view: t.view, opened: root.Savepoint()}, nil
+	c.Root, c.opened = root, root.Savepoint()
+	return c, nil
+}
+
+// writableIn has the checkout's own view behind the stage. Advance may release any other while the checkout is in use.
+func (c *Checkout) writableIn(t *Tx) (chunk.ReadWriter, error) {
+	if c.Branch == "" {
+		return nil, fmt.Errorf("%s/%s is read-only: %w", c.Database, c.Commit.Addr, ErrNotBranch)
+	}
+	err := t.StartWriting()
+	if err == nil && t.rights.Role < access.ReadWrite {
+		// The primary would refuse the commit. This says so sooner, and before any AUTO_INCREMENT value is used up.
+		err = t.rights.Require(access.ReadWrite, c.Source.Ref)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return readWriter{chunk.Either(t.stage, c.view), t.stage}, nil
 }
 
 func (t *Tx) store(database string) table.Store {
 	return table.Store{
 		Cache: t.repo.tables, Chunks: t.chunks(), Writable: t.writable, ReadMode: &t.readMode,
-		Counters: counters{t, database}, Files: t.files, MayUndo: &t.mayUndo,
+		Counters: countersOf(t, database), Files: t.files, MayUndo: &t.mayUndo,
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 
 // Holder is a session as the locks know it. Only that session may pass it to a Tenure.
 type Holder struct {
+	// Node is the follower that has the connection, or empty for this node.
+	Node       string
 	Connection uint32
 	held       int
 }

@@ -79,26 +79,26 @@ const racingDeletes = 8
 
 func (g *governor) protect(ctx context.Context, prefix string) error {
 	var removes []string
-	voter := g.run.pickVoter(g.random)
+	writer := g.run.pickWriter(g.random)
 	for i := range racingDeletes {
 		create := fmt.Sprintf("CALL %s.dolt_branch('%s-%d')", g.database, prefix, i)
-		if _, _, err := voter.send(ctx, callTimeout, statement(create)); err != nil {
+		if _, _, err := writer.send(ctx, callTimeout, statement(create)); err != nil {
 			return err
 		}
 		removes = append(removes, fmt.Sprintf("CALL %s.dolt_branch('-D', '%s-%d')", g.database, prefix, i))
 	}
 	e := access.Edit{Action: access.Protect, Pattern: access.Pattern(g.database + "/" + prefix + "-*")}
-	if _, err := g.forbid(ctx, e, g.run.pickVoter(g.random), removes...); err != nil {
+	if _, err := g.forbid(ctx, e, g.run.pickWriter(g.random), removes...); err != nil {
 		return err
 	}
 	e.Action = access.Unprotect
 	if _, err := g.edit(ctx, e); err != nil {
 		return err
 	}
-	voter = g.run.pickVoter(g.random)
+	writer = g.run.pickWriter(g.random)
 	for _, remove := range removes {
-		_, _, err := voter.send(ctx, callTimeout, statement(remove))
-		g.run.note(voter, inspection{name: "unprotect", promise: checker.Access, subject: prefix},
+		_, _, err := writer.send(ctx, callTimeout, statement(remove))
+		g.run.note(writer, inspection{name: "unprotect", promise: checker.Access, subject: prefix},
 			wrongUnless(errorCode(err) != codeDenied, "%v", err))
 		if err != nil && !declined(err) {
 			return err
@@ -125,7 +125,7 @@ func (g *governor) admit(ctx context.Context, user string) error {
 		return err
 	}
 	defer reader.close()
-	writer, err := g.as(user, g.run.pickVoter(g.random))
+	writer, err := g.as(user, g.run.pickWriter(g.random))
 	if err != nil {
 		return err
 	}

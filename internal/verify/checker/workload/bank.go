@@ -59,12 +59,12 @@ func (r *Run) startBank(ctx context.Context) error {
 	for i := range r.opts.Tellers {
 		random := r.random(-100 - i)
 		r.keep(tellerPause, func(ctx context.Context) {
-			jobs[random.IntN(len(jobs))](ctx, r.pickVoter(random), random)
+			jobs[random.IntN(len(jobs))](ctx, r.pickWriter(random), random)
 		})
 	}
 	for i := range 1 + r.opts.Tellers/3 {
 		random := r.random(-1000 - i)
-		r.keep(tellerPause, func(ctx context.Context) { b.editRoute(ctx, r.pickVoter(random), random) })
+		r.keep(tellerPause, func(ctx context.Context) { b.editRoute(ctx, r.pickWriter(random), random) })
 	}
 	for i := range 1 + r.opts.Tellers/4 {
 		random := r.random(-10_000 - i)
@@ -99,10 +99,10 @@ func (b *bank) inspection(name string, promise checker.Promise, freshness checke
 }
 
 // count adds one to a counter, outside a transaction, where it must never clash.
-func (b *bank) count(ctx context.Context, voter *node, random *rand.Rand) {
+func (b *bank) count(ctx context.Context, writer *node, random *rand.Rand) {
 	id := random.IntN(counters)
 	b.most[id].Add(1)
-	outcome, _, err := voter.send(ctx, callTimeout,
+	outcome, _, err := writer.send(ctx, callTimeout,
 		statement(b.sql("UPDATE @counters SET n = n + 1 WHERE id = %d", id)))
 	switch outcome {
 	case checker.OK:
@@ -112,7 +112,7 @@ func (b *bank) count(ctx context.Context, voter *node, random *rand.Rand) {
 		b.most[id].Add(-1)
 	}
 	if outcome == checker.OK || errorCode(err) == codeClash {
-		b.run.note(voter, b.inspection("add one", checker.Queued, checker.Read{}), err)
+		b.run.note(writer, b.inspection("add one", checker.Queued, checker.Read{}), err)
 	}
 }
 
@@ -135,7 +135,7 @@ func (b *bank) checkCounters(ctx context.Context, n *node) error {
 
 // transfer moves all that an owner has out of one of their accounts, which may be overdrawn by it. Two such transfers
 // write different rows, so only a lock keeps them from overdrawing the owner.
-func (b *bank) transfer(ctx context.Context, voter *node, random *rand.Rand) {
+func (b *bank) transfer(ctx context.Context, writer *node, random *rand.Rand) {
 	from, to := random.IntN(owners*accountsEach), random.IntN(owners*accountsEach)
 	owner, think := from/accountsEach, time.Duration(random.IntN(30))*time.Millisecond
 	throughView := b.sql("SELECT total FROM @wealth WHERE owner = %d", owner)
@@ -146,7 +146,7 @@ func (b *bank) transfer(ctx context.Context, voter *node, random *rand.Rand) {
 	case 1:
 		level = "READ COMMITTED"
 	}
-	outcome, _, err := voter.send(ctx, callTimeout, func(s *session) error {
+	outcome, _, err := writer.send(ctx, callTimeout, func(s *session) error {
 		if err := s.exec("SET TRANSACTION ISOLATION LEVEL " + level); err != nil {
 			return err
 		}
@@ -171,7 +171,7 @@ func (b *bank) transfer(ctx context.Context, voter *node, random *rand.Rand) {
 		return s.execAll(b.sql("UPDATE @accounts SET balance = balance + %d WHERE id = %d", wealth, to), "COMMIT")
 	})
 	if outcome == checker.OK || errors.Is(err, errWrong) {
-		b.run.note(voter, b.inspection("transfer", checker.Locks, checker.Read{}), err)
+		b.run.note(writer, b.inspection("transfer", checker.Locks, checker.Read{}), err)
 	}
 }
 
@@ -202,7 +202,7 @@ func (b *bank) checkAccounts(ctx context.Context, n *node) error {
 func (b *bank) chooseDefault(ctx context.Context, random *rand.Rand) {
 	want, n := []string{mainBranch, sideBranch}[random.IntN(2)], b.run.pickNode(random)
 	call := "CALL " + b.database + ".relaychain_default_branch("
-	outcome, _, _ := b.run.pickVoter(random).send(ctx, callTimeout, statement(call+"'"+want+"')"))
+	outcome, _, _ := b.run.pickWriter(random).send(ctx, callTimeout, statement(call+"'"+want+"')"))
 	if outcome == checker.Unknown {
 		sleep(ctx, 2*callTimeout)
 	}

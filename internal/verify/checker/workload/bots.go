@@ -17,10 +17,10 @@ func (b *bank) claimTile(ctx context.Context, random *rand.Rand) {
 	var winners, answers atomic.Int64
 	var claiming sync.WaitGroup
 	for range bots {
-		voter, claim := b.run.pickVoter(random), b.sql("INSERT INTO @claims SELECT %d, %d FROM DUAL "+
+		writer, claim := b.run.pickWriter(random), b.sql("INSERT INTO @claims SELECT %d, %d FROM DUAL "+
 			"WHERE NOT EXISTS (SELECT 1 FROM @claims WHERE tile = %[2]d)", b.run.token.Add(1), tile)
 		claiming.Go(func() {
-			_, _, _ = voter.send(ctx, callTimeout, func(s *session) error {
+			_, _, _ = writer.send(ctx, callTimeout, func(s *session) error {
 				result, err := s.conn.ExecContext(s.ctx, claim)
 				if err == nil {
 					rows, _ := result.RowsAffected() // the driver always knows
@@ -54,13 +54,13 @@ func (b *bank) checkClaims(ctx context.Context, n *node) error {
 func (b *bank) sendTwice(ctx context.Context, random *rand.Rand) {
 	want := b.run.token.Add(1)
 	raise := statement(b.sql("UPDATE @retries SET n = GREATEST(n, %d) WHERE id = 0", want))
-	_, first, err := b.run.pickVoter(random).send(ctx, callTimeout, raise)
+	_, first, err := b.run.pickWriter(random).send(ctx, callTimeout, raise)
 	if err != nil {
 		return
 	}
-	voter := b.run.pickVoter(random)
+	writer := b.run.pickWriter(random)
 	var second checker.Position
-	_, _, err = voter.send(ctx, callTimeout, func(s *session) (err error) {
+	_, _, err = writer.send(ctx, callTimeout, func(s *session) (err error) {
 		if err = raise(s); err == nil {
 			second, err = s.position(lastWrite)
 		}
@@ -70,7 +70,7 @@ func (b *bank) sendTwice(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	what := b.inspection("retry", checker.Retries, checker.Read{MinPosition: max(second, b.opened.MinPosition)})
-	b.run.note(voter, what, wrongUnless(second >= first, "the write is at %d, and its retry gave %d", first, second))
+	b.run.note(writer, what, wrongUnless(second >= first, "the write is at %d, and its retry gave %d", first, second))
 	_ = b.run.inspect(ctx, b.run.pickNode(random), what, func(s *session) error {
 		var got uint32
 		if err := s.scan(b.sql("SELECT n FROM @retries WHERE id = 0"), &got); err != nil {

@@ -129,7 +129,7 @@ func (f *freight) commit(
 	f.mu.Lock()
 	f.sent[stamp] = goods
 	f.mu.Unlock()
-	outcome, at, err := f.run.pickVoter(random).send(ctx, freightTimeout, write)
+	outcome, at, err := f.run.pickWriter(random).send(ctx, freightTimeout, write)
 	f.mu.Lock()
 	switch outcome {
 	case checker.OK:

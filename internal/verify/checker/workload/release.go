@@ -110,15 +110,15 @@ func (l *release) take(ctx context.Context, s step, random *rand.Rand) (err erro
 	for range tries {
 		var outcome checker.Outcome
 		var at checker.Position
-		voter := l.run.pickVoter(random)
-		switch outcome, at, err = voter.send(ctx, callTimeout, s.write); outcome {
+		writer := l.run.pickWriter(random)
+		switch outcome, at, err = writer.send(ctx, callTimeout, s.write); outcome {
 		case checker.OK:
 			l.refs, l.position = s.after, at
 			return nil
 		case checker.Unknown:
 			return l.settle(ctx, s.name, s.after, random)
 		case checker.Missing, checker.Exists:
-			l.note(voter, s.name, checker.Linearizable, err)
+			l.note(writer, s.name, checker.Linearizable, err)
 			return err
 		}
 		sleep(ctx, 200*time.Millisecond)
@@ -213,7 +213,7 @@ func (l *release) note(n *node, name string, promise checker.Promise, violation 
 // drop removes the database, however far its steps have come.
 func (l *release) drop(ctx context.Context, random *rand.Rand) {
 	err := retry(ctx, func(int) error {
-		_, _, err := l.run.pickVoter(random).send(ctx, callTimeout, statement("DROP DATABASE IF EXISTS "+l.database))
+		_, _, err := l.run.pickWriter(random).send(ctx, callTimeout, statement("DROP DATABASE IF EXISTS "+l.database))
 		return err
 	})
 	if err == nil && l.settled {

@@ -13,7 +13,7 @@ const routeCount = 2
 
 // editRoute adds a stop or deletes a route, in a transaction that stays open for a moment. The two write different
 // rows, so only the foreign key keeps both from committing.
-func (b *bank) editRoute(ctx context.Context, voter *node, random *rand.Rand) {
+func (b *bank) editRoute(ctx context.Context, writer *node, random *rand.Rand) {
 	route, think := random.IntN(routeCount), time.Duration(random.IntN(100))*time.Millisecond
 	edits := []string{b.sql("DELETE FROM @routes WHERE id = %d", route)}
 	if random.IntN(3) > 0 {
@@ -22,7 +22,7 @@ func (b *bank) editRoute(ctx context.Context, voter *node, random *rand.Rand) {
 			b.sql("INSERT INTO @stops VALUES (%d, %d)", b.run.token.Add(1), route),
 		}
 	}
-	_, _, _ = voter.send(ctx, callTimeout, func(s *session) error {
+	_, _, _ = writer.send(ctx, callTimeout, func(s *session) error {
 		if _, err := s.begin(); err != nil {
 			return err
 		}

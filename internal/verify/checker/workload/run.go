@@ -26,6 +26,8 @@ type Options struct {
 	// Nodes need a name, a role and their SQL and HTTP addresses. Login must be allowed to write.
 	Nodes []localcluster.Listing
 	Login httpapi.Login
+	// Accepting names the followers that have accept_writes. Half of all writes in SQL then go to them.
+	Accepting []string
 	// Record is the path of the file to make.
 	Record string
 	// MaxStaleness is the cluster's setting.

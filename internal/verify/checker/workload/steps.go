@@ -89,15 +89,15 @@ func (l *release) countTogether(ctx context.Context, random *rand.Rand) error {
 	var confirmed, unknown atomic.Int32
 	var counting sync.WaitGroup
 	for range sessions {
-		voter := l.run.pickVoter(random)
+		writer := l.run.pickWriter(random)
 		counting.Go(func() {
-			switch outcome, _, err := voter.send(ctx, callTimeout, statement(l.revision(mainBranch, row))); {
+			switch outcome, _, err := writer.send(ctx, callTimeout, statement(l.revision(mainBranch, row))); {
 			case outcome == checker.OK:
 				confirmed.Add(1)
 			case outcome == checker.Unknown:
 				unknown.Add(1)
 			case errorCode(err) == codeClash:
-				l.note(voter, name, checker.Isolation, err)
+				l.note(writer, name, checker.Isolation, err)
 			}
 		})
 	}

@@ -36,11 +36,11 @@ func (t tickets) claim(key int64, token checker.Token) error {
 }
 
 // issue inserts a row on either branch, and now and then rolls it back.
-func (b *bank) issue(ctx context.Context, voter *node, random *rand.Rand) {
+func (b *bank) issue(ctx context.Context, writer *node, random *rand.Rand) {
 	token, branch := checker.Token(b.run.token.Add(1)), []string{mainBranch, sideBranch}[random.IntN(2)]
 	rolledBack := random.IntN(5) == 0
 	var key int64
-	outcome, _, err := voter.send(ctx, callTimeout, func(s *session) error {
+	outcome, _, err := writer.send(ctx, callTimeout, func(s *session) error {
 		if rolledBack {
 			if _, err := s.begin(); err != nil {
 				return err
@@ -59,9 +59,9 @@ func (b *bank) issue(ctx context.Context, voter *node, random *rand.Rand) {
 		b.tickets.outcomes[token] = outcome
 	}
 	if what := b.inspection("new key", checker.AutoIncrement, checker.Read{}); outcome == checker.OK {
-		b.run.note(voter, what, b.tickets.claim(key, token))
+		b.run.note(writer, what, b.tickets.claim(key, token))
 	} else if errorCode(err) == codeDuplicate {
-		b.run.note(voter, what, err)
+		b.run.note(writer, what, err)
 	}
 }
 

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/verify/checker"
@@ -24,6 +25,17 @@ func (r *Run) pickNode(random *rand.Rand) *node {
 func (r *Run) pickVoter(random *rand.Rand) *node {
 	voters := r.voters()
 	return voters[random.IntN(len(voters))]
+}
+
+// pickWriter picks a node that takes writes in SQL.
+func (r *Run) pickWriter(random *rand.Rand) *node {
+	followers := slices.DeleteFunc(slices.Clone(*r.nodes.Load()), func(n *node) bool {
+		return !slices.Contains(r.opts.Accepting, n.Name)
+	})
+	if len(followers) > 0 && random.IntN(2) == 0 {
+		return followers[random.IntN(len(followers))]
+	}
+	return r.pickVoter(random)
 }
 
 // pace calls offer perSecond times a second on average, in clumps, so that calls overlap even at a low rate.
@@ -60,7 +72,7 @@ func (r *Run) offer(waiting chan struct{}, call func(context.Context)) {
 
 func (r *Run) offerWrites(ctx context.Context, random *rand.Rand) {
 	pace(ctx, random, r.opts.WritesPerSecond, func() {
-		writes, voter, reader := r.branches.plan(random), r.pickVoter(random), r.pickNode(random)
+		writes, writer, reader := r.branches.plan(random), r.pickWriter(random), r.pickNode(random)
 		var client habits
 		pause := time.Duration(random.IntN(200)) * time.Millisecond
 		if writes[0].Op == checker.Commit && random.IntN(3) == 0 {
@@ -72,12 +84,12 @@ func (r *Run) offerWrites(ctx context.Context, random *rand.Rand) {
 				call := r.recorder.Now()
 				q := checker.Read{Branch: w.Branch, First: w.Cell, Count: 1, OwnWrite: w.Position}
 				err := r.readAlone(s, &q, how)
-				r.recordRead(voter, call, q, err)
+				r.recordRead(writer, call, q, err)
 			}
 		}
-		r.offer(voter.writing, func(ctx context.Context) {
+		r.offer(writer.writing, func(ctx context.Context) {
 			for _, w := range writes {
-				w = r.write(ctx, voter, w, client)
+				w = r.write(ctx, writer, w, client)
 				if w.Position == 0 {
 					continue
 				}

@@ -55,7 +55,7 @@ func (r *Run) startMistakes(ctx context.Context) error {
 			if f == nil {
 				f, _ = r.newFolder(ctx, database, size)
 			} else if f.deleteAndUndo(ctx, random) != nil { // what was wrong is in the record
-				_, _, _ = r.pickVoter(random).send(ctx, callTimeout, f.deleteAll)
+				_, _, _ = r.pickWriter(random).send(ctx, callTimeout, f.deleteAll)
 				f = nil
 			}
 			sleep(ctx, rest)
@@ -106,7 +106,7 @@ func (f *folder) deleteAll(s *session) error {
 
 // deleteAndUndo now and then also makes a namesake, or undoes the undo. It fails if the folder's state is now unknown.
 func (f *folder) deleteAndUndo(ctx context.Context, random *rand.Rand) error {
-	outcome, deleted, err := f.run.pickVoter(random).send(ctx, callTimeout, f.deleteAll)
+	outcome, deleted, err := f.run.pickWriter(random).send(ctx, callTimeout, f.deleteAll)
 	if outcome == checker.Refused {
 		return nil
 	} else if deleted == 0 {
@@ -132,7 +132,7 @@ func (f *folder) deleteAndUndo(ctx context.Context, random *rand.Rand) error {
 // makeNamesake gives a deleted name to a new branch with another commit.
 func (f *folder) makeNamesake(ctx context.Context, random *rand.Rand) error {
 	name := slices.Min(slices.Collect(maps.Keys(f.heads)))
-	_, _, err := f.run.pickVoter(random).send(ctx, callTimeout, func(s *session) error {
+	_, _, err := f.run.pickWriter(random).send(ctx, callTimeout, func(s *session) error {
 		return s.execAll(fmt.Sprintf("CALL %s.dolt_branch('%s', 'main')", f.database, name),
 			fmt.Sprintf("INSERT INTO `%s/%s`.cells VALUES (1)", f.database, name))
 	})

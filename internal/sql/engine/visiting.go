@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/access"
+)
+
+// acceptsWrites reports whether the node is a follower that takes writes now.
+func (e *Engine) acceptsWrites() bool { return e.uplink != nil && e.uplink.Accepting() }
+
+// writesFromHere reports whether the first view of a follower's transaction is the base of this statement's write, and
+// whether it may be that of a later one. It must then be the latest, as it is on a voter. The commit would catch a row that
+// has changed, but a statement that is refused, or finds nothing to change, has no commit.
+//
+// The later views of READ COMMITTED are the follower's own, or each statement would take a round trip.
+func (r rules) writesFromHere() (now, later bool) {
+	s := r.s
+	if !s.engine.acceptsWrites() || s.tx == nil || s.tx.Started() {
+		return false, false
+	}
+	opensTransaction := s.spansStatements() && !s.current.incidental
+	readOnly, writes := s.traits.readOnly, isRepeatable(s.current.meant.AST)
+	switch ast := s.current.meant.AST.(type) {
+	case *sqlparser.Begin:
+		if opensTransaction = true; ast.TransactionCharacteristic != "" {
+			readOnly = ast.TransactionCharacteristic == sqlparser.TxReadOnly
+		}
+	case *sqlparser.LockTables:
+		opensTransaction = true
+	case *sqlparser.Load, *sqlparser.DBDDL:
+		writes = true
+	case *sqlparser.Call:
+		writes = !isCallOf(ast, "dolt_checkout") || len(ast.Params) > 1
+	}
+	if readOnly || !writes && !opensTransaction || s.client.Rights().Highest() < access.ReadWrite {
+		return false, false
+	}
+	return writes, opensTransaction
+}
