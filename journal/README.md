@@ -40,6 +40,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [siblings-in-a-fixed-tree](siblings-in-a-fixed-tree.md): the shapes in which replicas share a shipment
 - [standbys](standbys.md): how a relay gets its short cut back after load or an outage, and what the idle links cost
 - [a-short-cut-in-doubt](a-short-cut-in-doubt.md): racing a short cut that is in doubt, in place of shunning it
+- [near-couriers](near-couriers.md): how 40 replicas filled their relay's uplink for good, and why a late one gets another courier
+- [a-thousand-replicas](a-thousand-replicas.md): what grew with the square of the followers: joins, rivals and forgotten names
 - [what-fits-in-a-record](what-fits-in-a-record.md): which commits travel with their entry, and the sizes that lost
 - [the-wires-share-of-the-tail](the-wires-share-of-the-tail.md): the slow samples traced, and the gauge's ceiling
 - [the-slow-record-was-not-the-wire](the-slow-record-was-not-the-wire.md): the event that headed the tail of real edits
