@@ -19,6 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/icu"
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -88,6 +89,9 @@ func (f Formula) call(ctx *sql.Context, args ...sql.Expression) (sql.Expression,
 
 func (f *Formula) callOf(ctx *sql.Context, name string, args []sql.Expression) sql.Expression {
 	call := &FormulaCall{Formula: f, Name: name, args: slices.Clone(args), isDefined: hook.IsDefining(ctx)}
+	if strings.HasPrefix(name, "json_") {
+		call.paths = make([]jsondoc.LastPath, len(args))
+	}
 	if expression.ExpressionsResolved(args...) {
 		for _, arg := range args {
 			call.argTypes = append(call.argTypes, operandType(ctx, arg))
@@ -148,6 +152,8 @@ type FormulaCall struct {
 	isDefined bool
 	// pattern is the regular expression of the last row, which the next need not compile again.
 	pattern atomic.Pointer[icu.Pattern]
+	// paths has the last row's path for each argument of a JSON function.
+	paths []jsondoc.LastPath
 }
 
 func (c *FormulaCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
@@ -328,8 +334,10 @@ type Evaluation struct {
 	Ctx  *sql.Context
 	name string
 	// typ is that of the result.
-	typ  sql.Type
-	Args []scalar.Operand
+	typ   sql.Type
+	Args  []scalar.Operand
+	paths []jsondoc.LastPath
+	room  [2]scalar.Operand
 }
 
 // asCount rounds a float to the even neighbour, as MySQL does. Dolt and a table's definition round away from zero.
@@ -344,7 +352,8 @@ func asCount(value any) any {
 }
 
 func (c *FormulaCall) overOperands(ctx *sql.Context, values []any) (_ any, err error) {
-	call := &Evaluation{Ctx: ctx, name: c.Name, typ: c.typ, Args: make([]scalar.Operand, len(values))}
+	call := &Evaluation{Ctx: ctx, name: c.Name, typ: c.typ, paths: c.paths}
+	call.Args = slices.Grow(call.room[:0], len(values))[:len(values)]
 	for i, value := range values {
 		if !c.isDefined && slices.Contains(c.counts, i) {
 			value = asCount(value)

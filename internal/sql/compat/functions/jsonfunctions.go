@@ -216,8 +216,27 @@ func (c *Evaluation) Document(i int) (jsondoc.Value, error) {
 	return value, err
 }
 
+// searchable is Document for the first argument. It leaves one from a row unparsed.
+func (c *Evaluation) searchable() (jsondoc.Searchable, error) {
+	if stored, ok := c.Args[0].Value.(*jsondoc.Stored); ok {
+		return stored, nil
+	}
+	value, err := c.Document(0)
+	return jsondoc.Document{Value: value}, err
+}
+
+// valuesAt follows the path in argument i.
+func (c *Evaluation) valuesAt(document jsondoc.Searchable, i int) (_ jsondoc.Array, several bool, _ error) {
+	path, err := c.path(i)
+	if err != nil {
+		return nil, false, err
+	}
+	values, err := document.At(path)
+	return values, path.MatchesSeveral(), err
+}
+
 func (c *Evaluation) path(i int) (jsondoc.Path, error) {
-	path, err := jsondoc.ParsePath(c.Args[i].Text(c.Ctx))
+	path, err := c.paths[i].Parse(c.Args[i].Text(c.Ctx))
 	if err != nil {
 		return nil, c.errorf(erInvalidJSONPath, "the path cannot be read: %s", err)
 	}
@@ -235,12 +254,23 @@ func (c *Evaluation) plainPath(i int) (jsondoc.Path, error) {
 
 // part gives the first argument's document, or the part of it that argument i names if there is one.
 func (c *Evaluation) part(i int) (value jsondoc.Value, found bool, err error) {
-	if value, err = c.Document(0); err != nil || i >= len(c.Args) {
+	if i >= len(c.Args) {
+		value, err = c.Document(0)
 		return value, err == nil, err
 	}
+	document, err := c.searchable()
+	if err != nil {
+		return nil, false, err
+	}
 	path, err := c.plainPath(i)
-	value, found = path.Lookup(value)
-	return value, found && err == nil, err
+	if err != nil {
+		return nil, false, err
+	}
+	values, err := document.At(path)
+	if len(values) == 0 || err != nil {
+		return nil, false, err
+	}
+	return values[0], true, nil
 }
 
 func jsonEditor(name string, edit func(path jsondoc.Path, document, value jsondoc.Value) jsondoc.Value) Formula {
@@ -345,18 +375,20 @@ func jsonObject(c *Evaluation) (_ any, err error) {
 }
 
 func jsonExtract(c *Evaluation) (any, error) {
-	document, err := c.Document(0)
+	document, err := c.searchable()
 	if err != nil {
 		return nil, err
 	}
 	var found jsondoc.Array
 	several := len(c.Args) > 2
 	for i := 1; i < len(c.Args); i++ {
-		path, err := c.path(i)
+		values, mayBeSeveral, err := c.valuesAt(document, i)
 		if err != nil {
 			return nil, err
+		} else if found != nil {
+			values = append(found, values...)
 		}
-		found, several = append(found, path.Values(document)...), several || path.MatchesSeveral()
+		found, several = values, several || mayBeSeveral
 	}
 	switch {
 	case len(found) == 0:
@@ -368,22 +400,15 @@ func jsonExtract(c *Evaluation) (any, error) {
 }
 
 func jsonValue(c *Evaluation) (any, error) {
-	document, err := c.Document(0)
+	document, err := c.searchable()
 	if err != nil {
 		return nil, err
 	}
-	path, err := c.path(1)
-	if found := path.Values(document); err == nil && len(found) == 1 && found[0] != nil {
-		return unquoted(found[0]), nil
+	found, _, err := c.valuesAt(document, 1)
+	if err == nil && len(found) == 1 && found[0] != nil {
+		return jsondoc.Unquoted(found[0]), nil
 	}
 	return nil, err
-}
-
-func unquoted(value jsondoc.Value) string {
-	if text, ok := value.(string); ok {
-		return text
-	}
-	return string(jsondoc.Append(nil, value))
 }
 
 func jsonUnquote(c *Evaluation) (any, error) {
@@ -396,7 +421,7 @@ func jsonUnquote(c *Evaluation) (any, error) {
 		}
 	}
 	value, err := c.Document(0)
-	return unquoted(value), err
+	return jsondoc.Unquoted(value), err
 }
 
 func jsonQuote(c *Evaluation) (any, error) {
@@ -475,16 +500,16 @@ func (c *Evaluation) wantsAll() (bool, error) {
 }
 
 func jsonContainsPath(c *Evaluation) (any, error) {
-	document, err := c.Document(0)
+	document, err := c.searchable()
 	if err != nil {
 		return nil, err
 	}
 	all, err := c.wantsAll()
 	found := all
 	for i := 2; i < len(c.Args) && found == all && err == nil; i++ {
-		var path jsondoc.Path
-		path, err = c.path(i)
-		found = len(path.Values(document)) > 0
+		var values jsondoc.Array
+		values, _, err = c.valuesAt(document, i)
+		found = len(values) > 0
 	}
 	return found, err
 }

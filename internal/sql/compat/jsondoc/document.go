@@ -7,6 +7,7 @@ package jsondoc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -53,9 +54,19 @@ func (d Document) Compare(ctx context.Context, other any) (_ int, err error) {
 
 func (d Document) String() string { return string(Append(nil, d.Value)) }
 
-// Stored is a document in a row. It is parsed when it is first needed.
+// Searchable is a document in which paths are followed.
+type Searchable interface {
+	// At is Path.Values.
+	At(Path) (Array, error)
+}
+
+// At implements Searchable.
+func (d Document) At(path Path) (Array, error) { return path.Values(d.Value), nil }
+
+// Stored is a document in a row. It is parsed when more is needed than a few of its parts.
 type Stored struct {
 	text    []byte
+	walks   atomic.Int64
 	parsing sync.Once
 	parsed  Value
 	err     error
@@ -67,6 +78,23 @@ func NewStored(text []byte) *Stored { return &Stored{text: text} }
 func (s *Stored) value() (Value, error) {
 	s.parsing.Do(func() { s.parsed, s.err = decode(s.text, storedNumber) })
 	return s.parsed, s.err
+}
+
+// maxWalks is about as many passes over a text as cost what parsing it does.
+const maxWalks = 32
+
+// At implements Searchable.
+func (s *Stored) At(path Path) (Array, error) {
+	if s.walks.Add(1) <= maxWalks {
+		if part, known := path.Part(s.text); known && part == nil {
+			return nil, nil
+		} else if known {
+			value, err := valueOf(part)
+			return Array{value}, err
+		}
+	}
+	value, err := s.value()
+	return path.Values(value), err
 }
 
 // GetBytes implements types.JSONBytes.

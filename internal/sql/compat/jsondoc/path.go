@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"unicode/utf8"
 )
 
 // Path picks values in a document.
@@ -27,6 +29,8 @@ type leg struct {
 	kind     legKind
 	key      string
 	from, to cell
+	// hasStandIn marks a key with U+FFFD, which the parser puts for any byte that is not UTF-8.
+	hasStandIn bool
 }
 
 // cell is a position in an array. A negative one counts from the end, where -1 is the last.
@@ -74,6 +78,28 @@ func ParsePath(text string) (path Path, err error) {
 	return path, nil
 }
 
+// LastPath is ParsePath for a place in a statement, which mostly has the same path for each row. It is safe for
+// concurrent use.
+type LastPath struct{ last atomic.Pointer[parsedPath] }
+
+type parsedPath struct {
+	text string
+	path Path
+}
+
+// Parse returns a path that must not be changed.
+func (l *LastPath) Parse(text string) (Path, error) {
+	if last := l.last.Load(); last != nil && last.text == text {
+		return last.path, nil
+	}
+	text = strings.Clone(text) // which may be part of a row or of a client's packet
+	path, err := ParsePath(text)
+	if err == nil {
+		l.last.Store(&parsedPath{text, path})
+	}
+	return path, err
+}
+
 func parseLeg(whole, member, from, to string) (leg, bool) {
 	switch {
 	case whole[0] == '*':
@@ -83,7 +109,7 @@ func parseLeg(whole, member, from, to string) (leg, bool) {
 	case strings.HasPrefix(member, `"`):
 		value, err := Parse(member)
 		key, _ := value.(string)
-		return leg{key: key}, err == nil
+		return leg{key: key, hasStandIn: strings.ContainsRune(key, utf8.RuneError)}, err == nil
 	case member != "":
 		return leg{key: member}, true
 	case from == "":

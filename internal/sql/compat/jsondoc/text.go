@@ -164,6 +164,14 @@ func Keys(object Object) []string {
 // Append prints a value on one line.
 func Append(dst []byte, value Value) []byte { return appendValue(dst, value, "") }
 
+// Unquoted prints a value, unless that is a string.
+func Unquoted(value Value) string {
+	if text, ok := value.(string); ok {
+		return text
+	}
+	return string(Append(nil, value))
+}
+
 // Pretty prints each element on a line of its own.
 func Pretty(value Value) string { return string(appendValue(nil, value, "\n")) }
 
