@@ -11,7 +11,7 @@
 **Cause.** The engine computes the keys of a sort anew for each comparison, so an early row had to win every later draw.
 Only `RAND(seed)` was drawn beforehand.
 
-**Fix.** Each key with `RAND`, `UUID` or their like is computed once for each row (`compat/randomorder.go`).
+**Fix.** Each key with `RAND`, `UUID` or their like is computed once for each row (now as every key is, in `compat/execution/sorts.go`).
 
 **Test.** `TestARandomOrderFavoursNoRows` in `internal/sql/compat/rarevalues_test.go`.
 

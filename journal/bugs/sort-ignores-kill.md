@@ -10,7 +10,7 @@
 
 **Cause.** go-mysql-server computes the keys again for each comparison, and never looks at its context.
 
-**Fix.** The first key of each sort looks at the context (`internal/sql/compat/stoppablesort.go`).
+**Fix.** Each comparison of a sort looks at the context (`internal/sql/compat/execution/sorts.go`).
 
 **Test.** `TestLongWorkEndsWithItsStatement` in `internal/sql/server/stopping_test.go`. It was seen to fail without the
 fix.

@@ -101,7 +101,6 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		naming.ParentDatabase(),
 		planning.Planner(),
 		syntax.QuerySyntax(),
-		execution.RandomOrder(),
 		functions.RareFunctions(),
 		execution.RowCounts(),
 		execution.SearchKeys(),
@@ -126,7 +125,6 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		tabledef.TableExpressions(),
 		tabledef.TextSize(),
 		functions.TimeZone(),
-		execution.TopRow(),
 		syntax.TransactionSyntax(),
 		syntax.TwoPrimaryKeys(),
 		functions.Unchecked(),
@@ -176,7 +174,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		execution.GroupBy(),
 		functions.Like(),
 		typing.MemberNames(),
-		execution.StoppableSort(),
+		execution.Sorts(),
 		execution.Window(),
 
 		// Subqueries are cut off once the types of the outer query have been carried into them.

@@ -26,7 +26,7 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 	if err != nil {
 		return nil, err
 	}
-	read := &partition{rows: Rows{reverse: lookup.IsReverse, filter: t.filter}}
+	read := &partition{rows: Rows{reverse: lookup.IsReverse, filter: t.filter, shortcut: t.shortcut}}
 	position := 0
 	if lookup.IsEmpty() {
 		read.rows.spans = []span{{}}

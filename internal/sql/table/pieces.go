@@ -10,7 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
-	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Most of a long read goes to loading leaves. So once a span has proved long, the rest of it is cut into pieces by the
@@ -20,6 +19,8 @@ const (
 	// Entries in a piece: some leaves' worth, or fewer if each has its row in a leaf of its own.
 	pieceEntries = 128
 	pieceLookups = 8
+	// With a shortcut few entries become rows, and starting a piece would be much of the work.
+	shortcutEntries = 512
 	// A span is long after so many entries, or after a piece of lookups.
 	longAfterEntries = 32
 	// Pieces in a round.
@@ -116,6 +117,8 @@ func (p *pieces) readRound(ctx *sql.Context) error {
 	entries := uint64(pieceEntries)
 	if p.read.findsRows() {
 		entries = pieceLookups
+	} else if p.read.shortcut != nil && !p.read.isCold() {
+		entries = shortcutEntries
 	}
 	if err := p.readAhead(ctx, p.next); err != nil {
 		return err
@@ -138,6 +141,11 @@ func (p *pieces) readRound(ctx *sql.Context) error {
 func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 	r, scratch := p.read.inScratch()
 	defer scratch.Reset()
+	if r.shortcut != nil {
+		var join func()
+		r.shortcut, join = r.shortcut.Fork()
+		defer join()
+	}
 	t := p.tree
 	t.Source.Scratch = scratch
 	cursor, err := t.SeekOrdinal(ctx, piece.next)
@@ -148,10 +156,10 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 	var kept keeper
 	for size := 0; err == nil && size < pieceBytes; err = cursor.Next(ctx) {
 		if key := cursor.Key(); p.span.admits(key) {
-			if r.row, err = r.rowOf(ctx, layout.Row{Key: key, Value: cursor.Value()}); err != nil {
+			if err = r.moveTo(ctx, key, cursor.Value()); err != nil {
 				return err
 			}
-			if r.filter.Passes(r) {
+			if r.filter.Passes(r) && !r.takesShortcut() {
 				if !due && r.hasBlob() {
 					return nil
 				}
@@ -165,6 +173,16 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 		if piece.next++; piece.next == piece.end {
 			break
 		}
+	}
+	return err
+}
+
+// moveTo is rowOf, but spares a scan the copies of its row.
+func (r *Rows) moveTo(ctx *sql.Context, key, value tuple.Tuple) (err error) {
+	if r.row.Key, r.row.Value = key, value; r.position > 0 {
+		r.row, err = r.rowOf(ctx, r.row)
+	} else if err = key.Check(); err == nil {
+		err = value.Check()
 	}
 	return err
 }

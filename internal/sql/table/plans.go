@@ -79,6 +79,10 @@ func runFaster(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, ro
 	switch n := node.(type) {
 	case *plan.Limit:
 		return buildLimit(ctx, executor, n, row)
+	case *plan.GroupBy:
+		return buildTotals(ctx, executor, n, row)
+	case *plan.TopN:
+		return buildTop(ctx, executor, n, row)
 	case *plan.JoinNode:
 		return buildLookupJoin(ctx, executor, n, row)
 	}

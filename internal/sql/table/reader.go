@@ -123,12 +123,17 @@ func (r *Reader) Decode(ctx context.Context, column int, field []byte) (any, err
 	return r.contents.layout.Columns[column].Codec.Decode(ctx, &r.table.root.storage, field)
 }
 
+// Content gives the bytes of a text, a document or a shape that is not NULL, wherever they are kept.
+func (r *Reader) Content(ctx context.Context, column int, field []byte) ([]byte, error) {
+	return r.contents.layout.Columns[column].Codec.Content(ctx, &r.table.root.storage, field)
+}
+
 // AppendText appends a field that is not NULL as the text protocol sends it in utf8mb4.
 func (r *Reader) AppendText(ctx *sql.Context, dst []byte, column int, field []byte) ([]byte, error) {
 	codec := &r.contents.layout.Columns[column].Codec
 	switch e := codec.Encoding; {
 	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
-		content, err := codec.Content(ctx, &r.table.root.storage, field)
+		content, err := r.Content(ctx, column, field)
 		return append(dst, content...), err
 	case e == tuple.AdaptiveGeometry:
 		if content, blob, err := tuple.Content(e, field); err == nil && blob.IsZero() && geometry.IsStoredAsSent(content) {

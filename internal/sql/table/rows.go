@@ -28,6 +28,8 @@ type Rows struct {
 	spans   []span
 	reverse bool
 	filter  pushdown.Filter
+	// shortcut may be nil. Only Next heeds it.
+	shortcut pushdown.Shortcut
 	// rechecked are the columns that the spans' recheck ranges are about.
 	rechecked []int
 	coder     *coder
@@ -248,6 +250,8 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 	err = turns.SmallStep(ctx)
 	for found := false; err == nil; {
 		switch {
+		case found && r.takesShortcut():
+			found, err = false, turns.SmallStep(ctx)
 		case found:
 			return r.decode(ctx, nil)
 		case r.pieces != nil:
@@ -265,6 +269,8 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 	}
 	return nil, err
 }
+
+func (r *Rows) takesShortcut() bool { return r.shortcut != nil && r.shortcut.Takes(r) }
 
 // decode gives the current row. Without a keeper, its texts share the memory of its leaf.
 func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {

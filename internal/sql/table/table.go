@@ -24,6 +24,8 @@ type Table struct {
 	// projection is nil for all columns.
 	projection []string
 	filter     pushdown.Filter
+	// shortcut is nil except in a copy for one read: see withShortcut.
+	shortcut pushdown.Shortcut
 	// backwards turns every read round: see readExtremeOnly.
 	backwards bool
 	// unread are the columns that read as NULL: see leaveBlobsUnread.

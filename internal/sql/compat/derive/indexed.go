@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -20,6 +21,14 @@ func AsIndexed(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return bare
 	}
 	return nil
+}
+
+// WithoutPins gives the expression whose value e has, if e only settles the collation of that text.
+func WithoutPins(e sql.Expression) sql.Expression {
+	if p, ok := e.(*pinned); ok && types.IsTextOnly(p.from) {
+		return WithoutPins(p.Child)
+	}
+	return e
 }
 
 // unpinned goes through the functions that an index may be searched for. Their values do not depend on the collation.

@@ -21,12 +21,15 @@ func GroupBy() hook.Correction {
 
 func runGroupBy(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	if n, ok := node.(*plan.GroupBy); ok {
-		return buildGroups(ctx, executor, n, row)
+		return BuildGroups(ctx, executor, n, row, nil)
 	}
 	return nil, nil
 }
 
-func buildGroups(ctx *sql.Context, executor sql.NodeExecBuilder, node *plan.GroupBy, row sql.Row) (sql.RowIter, error) {
+// BuildGroups runs a GroupBy. Without keys, its input may leave out rows, and add them to a subtotal for each aggregate.
+func BuildGroups(
+	ctx *sql.Context, executor sql.NodeExecBuilder, node *plan.GroupBy, row sql.Row, subtotals []functions.Subtotal,
+) (sql.RowIter, error) {
 	if len(node.GroupByExprs) == 0 && !slices.ContainsFunc(node.SelectDeps, FoldsRows) {
 		return nil, nil
 	}
@@ -34,7 +37,7 @@ func buildGroups(ctx *sql.Context, executor sql.NodeExecBuilder, node *plan.Grou
 	if err != nil {
 		return nil, err
 	}
-	g := &groups{by: node.GroupByExprs, keys: scalar.KeyerOf(ctx, node.GroupByExprs)}
+	g := &groups{by: node.GroupByExprs, keys: scalar.KeyerOf(ctx, node.GroupByExprs), subtotals: subtotals}
 	for _, e := range node.SelectDeps {
 		g.starters = append(g.starters, starterOf(ctx, e))
 	}
@@ -57,6 +60,8 @@ type groups struct {
 	// tallies has one for each starter and group, group by group.
 	tallies []functions.Tally
 	values  sql.Row
+	// subtotals are complete once the input has ended.
+	subtotals []functions.Subtotal
 }
 
 func (g *groups) compute(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error) {
@@ -81,6 +86,11 @@ func (g *groups) compute(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error)
 	})
 	if err != nil {
 		return nil, err
+	}
+	for i, part := range g.subtotals {
+		if err := g.tallies[i].(functions.Absorber).Absorb(ctx, part); err != nil {
+			return nil, err
+		}
 	}
 	values := make(sql.Row, len(g.tallies))
 	for i, t := range g.tallies {

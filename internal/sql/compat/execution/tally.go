@@ -119,6 +119,11 @@ func (c *count) Update(ctx *sql.Context, row sql.Row) error { return c.change(ct
 
 func (c *count) Remove(ctx *sql.Context, row sql.Row) error { return c.change(ctx, row, -1) }
 
+func (c *count) Absorb(_ *sql.Context, part functions.Subtotal) error {
+	c.n += part.Count
+	return nil
+}
+
 func (c *count) Eval(*sql.Context) (any, error) { return c.n, nil }
 
 func (c *count) change(ctx *sql.Context, row sql.Row, by int64) error {

@@ -33,6 +33,10 @@ func (x *extreme) Update(ctx *sql.Context, row sql.Row) error {
 	if value == nil || err != nil {
 		return err
 	}
+	return x.take(ctx, value)
+}
+
+func (x *extreme) take(ctx *sql.Context, value any) error {
 	if x.value != nil {
 		if order, err := x.compare(ctx, value, x.value); order*x.sign <= 0 || err != nil {
 			return err

@@ -14,20 +14,31 @@ const MaxRewrites = 32
 // Build is for the executor's priority builder. It returns no iterator for a node that the engine may run as it is.
 // An analyzer rule would not do, since simple statements skip those.
 func Build(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	rewritten, same, err := rewriteFully(ctx, node)
+	switch {
+	case err != nil:
+		return nil, err
+	case same == transform.NewTree:
+		return executor.Build(ctx, rewritten, row)
+	}
+	return iterate(ctx, executor, node, row)
+}
+
+// Rewritten gives a node as it will run. Its children have yet to be rewritten.
+func Rewritten(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+	node, _, err := rewriteFully(ctx, node)
+	return node, err
+}
+
+func rewriteFully(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	for round := range MaxRewrites {
 		rewritten, same, err := rewriteNode(ctx, node)
-		switch {
-		case err != nil:
-			return nil, err
-		case same == transform.NewTree:
-			node = rewritten
-		case round > 0:
-			return executor.Build(ctx, node, row)
-		default:
-			return iterate(ctx, executor, node, row)
+		if same == transform.SameTree || err != nil {
+			return node, round == 0, err
 		}
+		node = rewritten
 	}
-	return nil, fmt.Errorf("the corrections of a %T do not come to an end", node)
+	return nil, transform.SameTree, fmt.Errorf("the corrections of a %T do not come to an end", node)
 }
 
 // Correctable is a node of ours whose expressions pass the hook Expression.

@@ -86,6 +86,21 @@ type hashedList struct {
 	whole           map[string]bool
 }
 
+// ListOf gives the two sides of an IN about to run, as they are compared. For anything else it gives nil.
+func ListOf(e sql.Expression) (sought sql.Expression, items []sql.Expression) {
+	switch e := e.(type) {
+	case *expression.InTuple:
+		if list, ok := e.Right().(expression.Tuple); ok {
+			return e.Left(), list
+		}
+	case *hashedList:
+		if len(e.sought) == 1 {
+			return e.sought[0], slices.Concat(e.given...)
+		}
+	}
+	return nil, nil
+}
+
 // fewItems are compared one by one, unless one hashed list takes them all.
 const fewItems = 8
 

@@ -47,10 +47,25 @@ func Split(ctx *sql.Context, condition sql.Expression, columns Columns) (filter 
 		}
 		if rough := s.constantTest(part); rough != nil {
 			filter = append(filter, rough)
+		} else if tag := s.tagTest(part); tag != nil {
+			filter = append(filter, tag.mayHold)
 		}
 		rest = append(rest, part)
 	}
 	return filter, rest
+}
+
+// Sure translates what Split has left to the engine into a Filter that passes most of the rows which the engine does,
+// and no other. It fails unless all of that is about tags.
+func Sure(ctx *sql.Context, rest sql.Expression, columns Columns) (filter Filter, ok bool) {
+	for _, part := range expression.SplitConjunction(ctx, rest) {
+		tag := translator{ctx, columns}.tagTest(part)
+		if tag == nil {
+			return nil, false
+		}
+		filter = append(filter, tag.surelyHolds)
+	}
+	return filter, true
 }
 
 // comparisonOf is zero for other expressions.
