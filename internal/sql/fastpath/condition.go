@@ -29,6 +29,8 @@ type condition struct {
 	values   []slot
 	other    columnName
 	relation *relation
+	// tag, if not nil, is what is compared of the column's document.
+	tag *tag
 	// on is the source whose LEFT JOIN has the condition, or inWhere.
 	on int
 }
@@ -37,6 +39,10 @@ func (t *template) readCondition(expr sqlparser.Expr, on int) bool {
 	add := func(left sqlparser.Expr, how pushdown.Comparison, values ...sqlparser.Expr) bool {
 		column, ok := columnOf(left)
 		c := condition{column: column, comparison: how, on: on}
+		if !ok {
+			c.column, c.tag = readTag(left)
+			ok = c.tag != nil && (how == equal || how == less|greater || values == nil)
+		}
 		for _, value := range values {
 			c.values = append(c.values, slotOf(value))
 		}
@@ -64,34 +70,33 @@ func (t *template) readCondition(expr sqlparser.Expr, on int) bool {
 		if other, isColumn := columnOf(expr.Right); isColumn {
 			ok := add(expr.Left, equal)
 			t.conditions[len(t.conditions)-1].other = other
-			return ok && expr.Operator == sqlparser.EqualStr
+			return ok && expr.Operator == sqlparser.EqualStr && t.conditions[len(t.conditions)-1].tag == nil
 		}
 		return add(expr.Left, comparisons[expr.Operator], expr.Right)
 	}
 	return false
 }
 
-// test is a condition on the current row.
+// test is a condition on a field of the current row.
 type test struct {
 	left       register
 	comparison pushdown.Comparison
-	// right has the values of which one must fit.
-	right []register
+	// It is compared with the list, unless that is nil, or else with right, unless the comparison stands alone.
+	list  *list
+	right register
 	order tuple.FieldOrder
 }
 
-func (t *test) holds(row [][]byte) bool {
-	for _, right := range t.right {
-		if t.comparison.Holds(&t.order, row[t.left], row[right]) {
-			return true
-		}
+func (t *test) holds(r *run) bool {
+	if t.list != nil {
+		return t.list.has(r, r.row[t.left])
 	}
-	return len(t.right) == 0 && t.comparison.Holds(&t.order, row[t.left], nil)
+	return t.comparison.Holds(&t.order, r.row[t.left], r.row[t.right])
 }
 
-func allHold(tests []test, row [][]byte) bool {
+func (r *run) allHold(tests []test) bool {
 	for i := range tests {
-		if !tests[i].holds(row) {
+		if !tests[i].holds(r) {
 			return false
 		}
 	}

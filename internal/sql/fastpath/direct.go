@@ -149,7 +149,7 @@ func (s Statement) runSelect(
 	if r.plan, err = s.planFor(ctx, session, r.inputs[:len(s.sources)]); err != nil {
 		return nil, 0, err
 	}
-	if !r.loadOperands() || !r.loadFormats() {
+	if !r.loadOperands() {
 		return nil, 0, ErrDeclined
 	}
 	if r.constants, err = s.constants(ctx, session, r.plan); err != nil {

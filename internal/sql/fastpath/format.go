@@ -46,8 +46,16 @@ func (r *run) loadFormats() bool {
 	return true
 }
 
-// appendOutput appends a field as the i-th output shows it.
-func (r *run) appendOutput(dst []byte, i int, field []byte) ([]byte, error) {
+// appendOutput appends a field as the i-th output shows it, unless that is as NULL.
+func (r *run) appendOutput(dst []byte, i int, field []byte) (_ []byte, found bool, err error) {
+	if r.plan.outputs[i].tag != nil {
+		return r.appendTag(dst, i, field)
+	}
+	dst, err = r.appendField(dst, i, field)
+	return dst, true, err
+}
+
+func (r *run) appendField(dst []byte, i int, field []byte) ([]byte, error) {
 	from, call := r.plan.outputs[i].from, r.formats[i]
 	reader := &r.inputs[from.source].reader
 	if call == nil {

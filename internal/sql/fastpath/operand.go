@@ -10,8 +10,9 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // operand is a literal that is compared with a column, and so is encoded as that column's fields are.
@@ -23,43 +24,34 @@ type operand struct {
 
 // isComparable picks the types whose fields compare with an encoded literal as the engine compares their values.
 func isComparable(c layout.Codec) bool {
-	return types.IsInteger(c.Type) || c.Encoding == tuple.Float64 || isText(c) && c.Type.Type() == sqltypes.VarChar
-}
-
-// isSortable picks the types whose fields are in the order that the engine gives their values.
-func isSortable(c layout.Codec) bool {
-	// A TIMESTAMP is sorted by the clock of the session's zone.
-	return types.IsNumber(c.Type) || isText(c) || c.Type.Type() == sqltypes.Date || c.Type.Type() == sqltypes.Datetime
-}
-
-// isText leaves out a text that SQL orders otherwise than its fields are.
-func isText(c layout.Codec) bool {
-	text, ok := c.Type.(sql.StringType)
-	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 &&
-		!scalar.OrdersUnlikeKeys(c.Type)
+	return types.IsInteger(c.Type) || c.Encoding == tuple.Float64 || pushdown.IsPlainText(c) && c.Type.Type() == sqltypes.VarChar
 }
 
 // encode reports false for a literal that is not a value of its column's type.
-func (o *operand) encode(ctx *sql.Context, dst []byte, l *literal) (_ []byte, ok bool) {
+func (r *run) encode(codec layout.Codec, l *literal) (field []byte, ok bool) {
 	var value any
-	switch text, isText := o.codec.Type.(sql.StringType); {
+	switch text, isText := codec.Type.(sql.StringType); {
 	case isText:
 		value, ok = l.text, !l.number && utf8.ValidString(l.text) && int64(len(l.text)) <= text.MaxCharacterLength()
-	case o.codec.Encoding == tuple.Float64:
+	case codec.Encoding == tuple.Float64:
 		value, ok = l.float()
 	default:
 		n, err := strconv.ParseInt(l.text, 10, 64)
 		if !l.number || err != nil {
-			return dst, false
+			return nil, false
 		}
-		converted, fit, err := o.codec.Type.Convert(ctx, n)
+		converted, fit, err := codec.Type.Convert(r.ctx, n)
 		value, ok = converted, err == nil && fit == sql.InRange
 	}
 	if !ok {
-		return dst, false
+		return nil, false
 	}
-	dst, err := o.codec.Append(ctx, nil, dst, value)
-	return dst, err == nil
+	encoded, err := codec.Append(r.ctx, nil, r.encoded, value)
+	if err != nil {
+		return nil, false
+	}
+	field, r.encoded = encoded[len(r.encoded):], encoded
+	return field, true
 }
 
 // float reads a number that every way to a double takes to the same one.

@@ -2,14 +2,13 @@ package fastpath
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// maxExamined is the most searches and rows for a plan that does not stream. The engine takes a larger statement: it
-// can be interrupted, accounts for its memory, and reads on several cores.
+// maxExamined is the most searches and rows for a plan that does not stream, beside one of each for each listed value.
+// The engine takes a larger statement: it accounts for its memory, and reads on several cores.
 const maxExamined = 4096
 
 var (
@@ -33,12 +32,14 @@ type lookup struct {
 	source int
 	index  *layout.Index
 	// equal, list, lower and upper are as in a path.
-	equal, list  []register
+	equal        []register
+	list         *list
 	lower, upper bound
 	reverse      bool
 	// relation, if not nil, is about the column in shape.
 	relation *relation
 	shape    register
+	tags     []tagCondition
 	tests    []test
 	// optional passes on a row with NULLs if nothing matches.
 	optional bool
@@ -57,22 +58,22 @@ type bound struct {
 
 func (p *planner) newLookup(a *path, next operator) *lookup {
 	l := &lookup{
-		source: a.source, index: a.index, reverse: a.reverse, tests: p.tests(a.rest),
+		source: a.source, index: a.index, reverse: a.reverse, tags: p.tagConditions(a.rest), tests: p.tests(a.rest),
 		optional: p.sources[a.source].optional, whole: a.rank() == 0, next: next,
 	}
 	keyColumn := func() column { return column{a.source, a.index.Declared[len(l.equal)]} }
 	for _, t := range a.equal {
-		l.equal = append(l.equal, p.rightSide(t, keyColumn())[0])
+		l.equal = append(l.equal, p.rightSide(t, keyColumn()))
 	}
 	boundOf := func(t *term) bound {
 		if t == nil {
 			return bound{}
 		}
-		return bound{p.rightSide(*t, keyColumn())[0], true, t.comparison&equal != 0}
+		return bound{p.rightSide(*t, keyColumn()), true, t.comparison&equal != 0}
 	}
 	l.lower, l.upper = boundOf(a.lower), boundOf(a.upper)
 	if a.list != nil {
-		l.list = p.rightSide(*a.list, keyColumn())
+		l.list = p.newList(*a.list, a.index.Order[len(l.equal)])
 	}
 	if a.relation != nil {
 		l.relation, l.shape = a.relation.relation, p.load(keyColumn())
@@ -118,8 +119,12 @@ func (l *lookup) search(r *run) (matched bool, err error) {
 		return l.read(r, &query)
 	}
 	query.Equal = append(query.Equal, nil)
-	for _, field := range l.listed(r.row) {
-		query.Equal[len(l.equal)] = field
+	fields := r.lists[l.list.index]
+	for i := range fields {
+		if l.reverse {
+			i = len(fields) - 1 - i
+		}
+		query.Equal[len(l.equal)] = fields[i]
 		found, err := l.read(r, &query)
 		matched = matched || found
 		if err != nil {
@@ -127,18 +132,6 @@ func (l *lookup) search(r *run) (matched bool, err error) {
 		}
 	}
 	return matched, nil
-}
-
-// listed gives the values of an IN in the order of the lookup, and equal ones once.
-func (l *lookup) listed(row [][]byte) [][]byte {
-	fields, order := make([][]byte, len(l.list)), l.index.Order[len(l.equal)]
-	for i, register := range l.list {
-		fields[i] = row[register]
-	}
-	if slices.SortFunc(fields, order.Compare); l.reverse {
-		slices.Reverse(fields)
-	}
-	return slices.CompactFunc(fields, func(a, b []byte) bool { return order.Compare(a, b) == 0 })
 }
 
 func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
@@ -156,7 +149,7 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 	}
 	rows, err := reader.Select(r.ctx, query)
 	for err == nil {
-		if r.examined++; r.examined > maxExamined && !r.plan.streams {
+		if r.examined++; r.examined > maxExamined+2*len(r.listed) && !r.plan.streams {
 			return false, errGaveUp
 		}
 		if r.examined%maxExamined == 0 {
@@ -170,11 +163,11 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 		for i, register := range l.registers {
 			r.row[register] = rows.Field(i)
 		}
-		passes := true
-		if search != nil {
+		var passes bool
+		if passes, err = r.tagsHold(l.tags); passes && search != nil { // as in the engine, no shape is decoded for nothing
 			passes, err = l.relates(r, search)
 		}
-		if passes && allHold(l.tests, r.row) {
+		if passes && r.allHold(l.tests) {
 			matched, err = true, l.next.take(r)
 		}
 	}
@@ -199,13 +192,14 @@ func (l *lookup) finish(r *run) error { return l.next.finish(r) }
 
 // filter passes on the rows for which all its tests hold.
 type filter struct {
+	tags  []tagCondition
 	tests []test
 	next  operator
 }
 
 func (f *filter) take(r *run) error {
-	if !allHold(f.tests, r.row) {
-		return nil
+	if holds, err := r.tagsHold(f.tags); !holds || !r.allHold(f.tests) {
+		return err
 	}
 	return f.next.take(r)
 }

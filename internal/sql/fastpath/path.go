@@ -156,7 +156,7 @@ func pathBy(index *layout.Index, source int, terms []term) *path {
 	a := &path{source: source, index: index, rest: terms}
 	take := func(position int, suits func(term) bool) *term {
 		isAbout := about(column{source, position})
-		i := slices.IndexFunc(a.rest, func(t term) bool { return isAbout(t) && suits(t) })
+		i := slices.IndexFunc(a.rest, func(t term) bool { return isAbout(t) && t.tag == nil && suits(t) })
 		if i < 0 {
 			return nil
 		}

@@ -26,9 +26,11 @@ type plan struct {
 	fields  []*querypb.Field
 	outputs []output
 	// hasConstants is set if some output does not come from a table.
-	hasConstants bool
-	operands     []operand
-	registers    int
+	hasConstants  bool
+	operands      []operand
+	lists         []*list
+	tagConditions []tagCondition
+	registers     int
 	// first is nil for a SELECT of functions alone.
 	first operator
 	// streams marks a plan that shows each row as it reads it. Any other sends nothing until it has read all.
@@ -109,6 +111,8 @@ func needsEngine(l *layout.Layout) bool { return l.Keyless || l.HasVirtual || !l
 
 func (p *planner) describe(c column) *layout.Column { return &p.layouts[c.source].Columns[c.position] }
 
+func (p *planner) isDocument(c column) bool { return types.IsJSON(p.describe(c).Codec.Type) }
+
 // find reports false unless exactly one column has the name.
 func (p *planner) find(name columnName) (found column, ok bool) {
 	count := 0
@@ -156,7 +160,7 @@ func (p *planner) bindItems() bool {
 			}
 		case it.column.name != "":
 			c, ok := p.find(it.column)
-			if !ok || it.format != "" && !types.IsGeometry(p.describe(c).Codec.Type) {
+			if !ok || it.format != "" && !types.IsGeometry(p.describe(c).Codec.Type) || it.tag != nil && !p.isDocument(c) {
 				return false
 			}
 			show(it, c)
@@ -187,6 +191,8 @@ func (p *planner) bindConditions() bool {
 		right := left
 		switch {
 		case !ok:
+		case c.tag != nil:
+			ok = p.isDocument(left)
 		case c.other.name != "":
 			right, ok = p.find(c.other)
 			ok = ok && left.source != right.source && p.areAlike(left, right)
@@ -208,26 +214,32 @@ func (p *planner) areAlike(a, b column) bool {
 		collationOf(first) == collationOf(second)
 }
 
-// rightSide gives the registers that a term compares one of its columns with.
-func (p *planner) rightSide(t term, c column) (registers []register) {
-	switch c {
-	case t.right:
-		if t.left != c {
-			return []register{p.load(t.left)}
-		}
-	case t.left:
-		return []register{p.load(t.right)}
+// rightSide gives the register that a term without a list compares one of its columns with.
+func (p *planner) rightSide(t term, c column) register {
+	switch {
+	case len(t.values) > 0:
+		o := operand{t.values[0], p.newRegister(), p.describe(c).Codec}
+		p.plan.operands = append(p.plan.operands, o)
+		return o.register
+	case c == t.right:
+		return p.load(t.left)
 	}
-	for _, value := range t.values {
-		registers = append(registers, p.newRegister())
-		p.plan.operands = append(p.plan.operands, operand{value, registers[len(registers)-1], p.describe(c).Codec})
-	}
-	return registers
+	return p.load(t.right)
 }
 
+// tests leaves out the terms about tags.
 func (p *planner) tests(terms []term) (tests []test) {
 	for _, t := range terms {
-		tests = append(tests, test{p.load(t.left), t.comparison, p.rightSide(t, t.left), p.describe(t.left).Order})
+		if t.tag != nil {
+			continue
+		}
+		next := test{left: p.load(t.left), comparison: t.comparison, order: p.describe(t.left).Order}
+		if len(t.values) > 1 {
+			next.list = p.newList(t, next.order)
+		} else {
+			next.right = p.rightSide(t, t.left)
+		}
+		tests = append(tests, next)
 	}
 	return tests
 }
@@ -237,7 +249,7 @@ func (p *planner) chain(paths []*path, last operator) operator {
 	lookups := make([]*lookup, len(paths))
 	for i, path := range slices.Backward(paths) {
 		if len(path.after) > 0 {
-			last = &filter{p.tests(path.after), last}
+			last = &filter{p.tagConditions(path.after), p.tests(path.after), last}
 		}
 		lookups[i] = p.newLookup(path, last)
 		last = lookups[i]

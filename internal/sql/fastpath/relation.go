@@ -120,7 +120,7 @@ func (a *argument) evaluate(ctx *sql.Context, literals []literal) sql.Expression
 func (k argumentKind) take(l *literal) sql.Expression {
 	switch k {
 	case textArgument:
-		if !l.number && len(l.text) <= maxText {
+		if !l.number && len(l.text) <= maxShape {
 			return expression.NewLiteral(l.text, types.LongText)
 		}
 	case integerArgument:

@@ -45,7 +45,8 @@ func (p *plan) newReply(database string, literals []literal) *Reply {
 			field.Database = database
 		}
 		if output := &p.outputs[i]; output.title != "" {
-			field.Name = strings.Replace(output.title, "?", literals[output.arg].written, 1)
+			at := strings.LastIndexByte(output.title, '?')
+			field.Name = output.title[:at] + literals[output.arg].written + output.title[at+1:]
 			field.OrgName = field.Name
 		}
 	}

@@ -3,6 +3,8 @@ package fastpath
 import (
 	"bytes"
 	"slices"
+
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // rowBuffer keeps all rows until the last has come, so that the statement can still be declined. Then it drops
@@ -29,7 +31,7 @@ func (p *planner) newRowBuffer(width int, inOrder, sameOrder bool) operator {
 		if slices.ContainsFunc(keys, func(k sortKey) bool { return k.register == key.register }) {
 			return keys
 		}
-		sortable = sortable && isSortable(p.describe(by.column).Codec)
+		sortable = sortable && pushdown.IsSortable(p.describe(by.column).Codec)
 		return append(keys, key)
 	}
 	if !inOrder {

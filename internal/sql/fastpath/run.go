@@ -9,7 +9,9 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // restAfterGivingUp is how many statements of a plan go straight to the engine after one that wasted its work.
@@ -26,6 +28,9 @@ type run struct {
 	// row has the registers, and encoded the bytes of those that are literals.
 	row     [][]byte
 	encoded []byte
+	// lists has the fields of each of the plan's, which are cut from listed.
+	lists  [][][]byte
+	listed [][]byte
 	// held has the kept registers of one row after another, and places says where each row begins.
 	held        [][]byte
 	places      []int
@@ -38,8 +43,11 @@ type run struct {
 	constants []sqltypes.Value
 	// formats has a call for each output that has a format, and nil for the others.
 	formats []sql.Expression
-	reply   *Reply
-	send    func(*sqltypes.Result) error
+	// paths has that of each output that is a tag.
+	paths    []jsondoc.Path
+	tagTests []pushdown.TagTest
+	reply    *Reply
+	send     func(*sqltypes.Result) error
 }
 
 // input is a source that is being read.
@@ -57,23 +65,24 @@ func (r *run) end(sources int) {
 		r.inputs[i].reader.Reset()
 	}
 	clear(r.held)
+	clear(r.tagTests)
 	r.held, r.places, r.searches, r.examined, r.shown = r.held[:0], r.places[:0], 0, 0, 0
 	r.ctx, r.session, r.literals, r.constants, r.reply, r.send = nil, nil, nil, nil, nil, nil
 	runs.Put(r)
 }
 
-// loadOperands reports false for a literal that is not a value of its column's type.
+// loadOperands reports false for a literal that the engine would convert or refuse.
 func (r *run) loadOperands() bool {
 	r.row, r.encoded = slices.Grow(r.row[:0], r.plan.registers)[:r.plan.registers], r.encoded[:0]
 	for i := range r.plan.operands {
 		o := &r.plan.operands[i]
-		encoded, ok := o.encode(r.ctx, r.encoded, &r.literals[o.slot])
+		field, ok := r.encode(o.codec, &r.literals[o.slot])
 		if !ok {
 			return false
 		}
-		r.row[o.register], r.encoded = encoded[len(r.encoded):], encoded
+		r.row[o.register] = field
 	}
-	return true
+	return r.loadLists() && r.loadTags() && r.loadFormats()
 }
 
 // execute fills the reply.
@@ -118,9 +127,12 @@ func (r *run) show(row [][]byte) error {
 		if o.kind != columnItem {
 			value = r.constants[i]
 		} else if field := row[o.register]; field != nil {
-			text, err := r.appendOutput(reply.text, i, field)
+			text, found, err := r.appendOutput(reply.text, i, field)
 			if err != nil {
 				return err
+			} else if !found {
+				reply.values = append(reply.values, value)
+				continue
 			}
 			// A row of several large values is in one buffer, which grows by a quarter at a time.
 			if before := len(reply.text) / memory.Large; before > 0 && len(text)/memory.Large > before {

@@ -11,23 +11,34 @@ import (
 )
 
 const (
-	maxText = 2048
+	maxText, maxShape = 128 << 10, 2048
+	// maxListed bounds the values that a statement's lists have beyond their second.
+	maxListed = 4096
+	// These stand in a shape for any comment.
+	blockComment, lineComment = "/**/", "#\n"
+	spaces                    = " \t\r\n"
 	// anyRevision stands in a shape for a name such as `db/branch`.
 	anyRevision = "/"
 )
 
 // literal is a value that the shape of a statement leaves out.
 type literal struct {
-	text   string
-	number bool
+	text string
+	// number and bytes are false for a text.
+	number, bytes bool
 	// written is how the statement spells it.
 	written string
+	// more are those that follow the second value of an IN. So lists of all lengths share a shape.
+	more []literal
 }
 
 // Scanner reduces statements to their shapes. Its buffers serve one statement at a time.
 type Scanner struct {
 	shape    []byte
 	literals []literal
+	// listed has the more of all the literals. listEnd is where the shape has just had the second value of an IN.
+	listed   []literal
+	listEnd  int
 	revision string
 	// first is the statement scanned, and rest is those that follow it.
 	first, rest string
@@ -36,13 +47,16 @@ type Scanner struct {
 // scan replaces each number, string and parameter with ?, and one qualified name with anyRevision. It knows only the
 // plainest tokens and gives up at any other, so that a shape parses the way that its statement does.
 func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) bool {
-	text = strings.TrimLeft(text, " \t\r\n")
-	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") {
+	if text = strings.TrimLeft(text, spaces); len(text) > maxText {
 		return false
 	}
-	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], first: text}
+	start := afterComments(text)
+	if len(text)-start < 3 || !strings.EqualFold(text[start:start+2], "se") {
+		return false
+	}
+	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], listed: s.roomForLists(), first: text}
 	used := 0
-	for i := 0; i < len(text); {
+	for i := start; i < len(text); {
 		c, n := text[i], 1
 		switch {
 		case isWord(c) && !isDigit(c):
@@ -55,6 +69,12 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 			return used == len(params)
 		case strings.IndexByte(" \t\r\n,()*=<>.!", c) >= 0:
 			s.shape = append(s.shape, c)
+		case c == '-' && strings.HasPrefix(text[i:], "->"):
+			s.shape = append(s.shape, c)
+		case c == '/' || c == '#' || strings.HasPrefix(text[i:], "--"):
+			var mark string
+			n, mark = comment(text[i:])
+			s.shape = append(s.shape, mark...)
 		case i > 0 && (isWord(text[i-1]) || text[i-1] == '.'):
 			return false
 		case c == '?':
@@ -65,7 +85,7 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 		default:
 			n = s.number(text[i:])
 		}
-		if n == 0 {
+		if n == 0 || len(s.shape) > maxShape || len(s.listed) > maxListed {
 			return false
 		}
 		i += n
@@ -73,7 +93,49 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 	return used == len(params)
 }
 
+// roomForLists lets go of what a long list took, since each connection has a Scanner.
+func (s *Scanner) roomForLists() []literal {
+	const mostKept = 512
+	if cap(s.listed) > mostKept {
+		return nil
+	}
+	return s.listed[:0]
+}
+
+func afterComments(text string) (at int) {
+	for {
+		n, _ := comment(text[at:])
+		if n == 0 {
+			return at
+		}
+		at = len(text) - len(strings.TrimLeft(text[at+n:], spaces))
+	}
+}
+
+func hasComment(shape string) bool {
+	return strings.Contains(shape, blockComment) || strings.Contains(shape, lineComment[:1])
+}
+
 // Each of the following returns the length of its token, or 0 to give up.
+
+// comment takes one that is neither a hint nor code.
+func comment(text string) (n int, mark string) {
+	switch {
+	case strings.HasPrefix(text, "/*"):
+		body, _, closed := strings.Cut(text[len("/*"):], "*/")
+		if !closed || strings.HasPrefix(body, "+") || strings.HasPrefix(strings.TrimPrefix(body, "M"), "!") {
+			return 0, ""
+		}
+		n, mark = len(body)+len(blockComment), blockComment
+	case strings.HasPrefix(text, "#"), strings.HasPrefix(text, "-- "):
+		line, _, _ := strings.Cut(text, "\n")
+		n, mark = min(len(line)+1, len(text)), lineComment
+	}
+	if strings.IndexByte(text[:n], 0) >= 0 || !utf8.ValidString(text[:n]) {
+		return 0, ""
+	}
+	return n, mark
+}
 
 func (s *Scanner) quotedName(text string) int {
 	n := strings.IndexByte(text[1:], '`') + 2
@@ -124,13 +186,33 @@ func (s *Scanner) parameter(param *querypb.BindVariable) int {
 	if !number && !sqltypes.IsText(param.GetType()) && !sqltypes.IsBinary(param.GetType()) {
 		return 0
 	}
-	s.add(literal{text: string(param.Value), number: number, written: "?"})
+	s.add(literal{text: string(param.Value), number: number, bytes: sqltypes.IsBinary(param.GetType()), written: "?"})
 	return 1
 }
 
 func (s *Scanner) add(l literal) {
-	s.literals = append(s.literals, l)
-	s.shape = append(s.shape, '?')
+	if s.listEnd > 0 && string(bytes.Trim(s.shape[s.listEnd:], spaces)) == "," {
+		second := &s.literals[len(s.literals)-1]
+		s.shape, s.listed = s.shape[:s.listEnd], append(s.listed, l)
+		second.more = s.listed[len(s.listed)-len(second.more)-1:]
+		return
+	}
+	s.literals, s.shape, s.listEnd = append(s.literals, l), append(s.shape, '?'), 0
+	if opensList(s.shape) {
+		s.listEnd = len(s.shape)
+	}
+}
+
+// opensList reports whether a shape ends in the word IN, a parenthesis and two values.
+func opensList(shape []byte) bool {
+	for _, sign := range []byte("?,?(") {
+		if len(shape) == 0 || shape[len(shape)-1] != sign {
+			return false
+		}
+		shape = bytes.TrimRight(shape[:len(shape)-1], spaces)
+	}
+	word := len(shape) - len("in")
+	return word > 0 && bytes.EqualFold(shape[word:], []byte("in")) && !isWord(shape[word-1])
 }
 
 func span(text string, in func(byte) bool) int {

@@ -72,7 +72,9 @@ type item struct {
 	total  totalKind
 	// format, if not empty, is the function that writes out the column's shapes.
 	format string
-	alias  string
+	// tag, if not nil, is what is shown of the column's documents.
+	tag   *tag
+	alias string
 	// title is the text that names the result, if that depends on arg.
 	title string
 	arg   slot
@@ -126,6 +128,7 @@ func (t *template) readSelect(ast *sqlparser.Select) bool {
 	if ast.Lock != nil && only(ast.Lock, "") {
 		ast.Lock = nil
 	}
+	ast.Comments = nil // the scanner lets no hint through
 	if !only(ast, "QueryOpts SelectExprs From Where OrderBy Limit") || !only(&ast.QueryOpts, "Distinct") {
 		return false
 	}
@@ -236,10 +239,16 @@ func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 			only(&star.TableName, "Name")
 	}
 	named, ok := expr.(*sqlparser.AliasedExpr)
-	if !ok {
+	if !ok || named.As.IsEmpty() && hasComment(named.InputExpression) { // which may be part of its name
 		return item{}, false
 	}
 	it := item{alias: named.As.String()}
+	if it.column, it.tag = readTag(named.Expr); it.tag != nil {
+		if it.arg = it.tag.path; it.alias == "" {
+			it.title = named.InputExpression
+		}
+		return it, true
+	}
 	if column, isColumn := columnOf(named.Expr); isColumn {
 		it.column = column
 		return it, true

@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // totalKind is an aggregate that can be computed from stored fields.
@@ -40,7 +41,7 @@ func (it *item) readTotal(call *sqlparser.FuncExpr) bool {
 		it.total = countRows
 		return ok
 	}
-	return ok && argument.kind == columnItem
+	return ok && argument.kind == columnItem && argument.format == "" && argument.tag == nil
 }
 
 // suitsTotals leaves the engine what it finds without reading a range: a whole table's count, and a lone extreme.
@@ -61,7 +62,7 @@ func (p *planner) newTotals(sameOrder bool) operator {
 		case sum, average:
 			takes = isInteger && column.Codec.Encoding != tuple.Uint64
 		case least, greatest: // of texts that compare equal, the first is shown
-			takes = isInteger || sameOrder && isText(column.Codec) && isComparable(column.Codec)
+			takes = isInteger || sameOrder && pushdown.IsPlainText(column.Codec) && isComparable(column.Codec)
 		default:
 		}
 		if !takes {
