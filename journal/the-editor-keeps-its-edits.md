@@ -26,7 +26,7 @@ again: three times the bytes. Such a node is now compared.
 
 ## What it gained
 
-**Far less than the 2.5 ms in 3.4 that had been estimated.** Comparing was a fifth of packing, not three quarters.
+**Far less than the 2.5 ms in 3.4 that had been estimated.** Lineages save about a sixth of packing's CPU, not three quarters.
 
 | | Comparing | Lineages |
 |---|--:|--:|
@@ -39,7 +39,8 @@ again: three times the bytes. Such a node is now compared.
 
 The runs on 32 cores also had [trees built ahead](trees-built-ahead.md), which lengthen lineages. The walk got slower there. I had taken
 traced nodes to be too quick to share among cores, but each is several reads of memory that another core wrote. They are now shared as before, and each
-new node that a lineage passes is looked up once.
+new node that a lineage passes is looked up once. In three later pairs of runs the walk took 1.7, 2.2 and 2.3 against 1.9, 2.0 and 2.2, and all of packing 5.4, 6.3 and 7.1
+against 5.7, 6.6 and 7.0. **So on 32 cores no gain in time shows for edits.**
 
 In a run of 600 changesets, 89% of all chunks had a lineage. The rest were commits, tables, roots and the like. Of 12,758 inner nodes that had one, 46 had to be paired after all.
 

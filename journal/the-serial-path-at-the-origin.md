@@ -32,7 +32,7 @@ began at once, it stopped at half.
 | Freed pages stay mapped (`madvdontneed=0`) | 29.1 for 1,000 rows, against 29.9 and 30.8 |
 
 **The editor still emits no scripts.** Comparing entries is 27% of the packer's shared stage by the profile, and that stage now takes 3 ms for 1,000 rows. So it would gain 0.8 ms of 26.
-**Trees are not built before `COMMIT`** either. They take 3 ms of a big real edit, and a client sends `COMMIT` within a fraction of that. Neither was built.
+**Trees are not built before `COMMIT`** either. They take 3 ms of a big real edit, and a client sends `COMMIT` within a fraction of that. Neither was built then; [both](the-editor-keeps-its-edits.md) [were](trees-built-ahead.md) later.
 
 ## The distance left
 

@@ -74,7 +74,7 @@ These were trials of a few lines each, and none was committed.
 
 **The editor does not emit the scripts.** By the profile it would spare the comparing, a second fetch of both nodes from memory and a
 part of the walk: 17 ms of CPU in 90. Each script must still be run, and each source be proved to lie under the old target.
-That did not seem worth a second way to make patches.
+That did not seem worth a second way to make patches. It was [built later](the-editor-keeps-its-edits.md), and the estimate held.
 
 ## What is left
 

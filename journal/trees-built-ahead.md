@@ -33,7 +33,24 @@ not in the code. Cells are trimmed means in ms, for the 11 edits of 1,000 to 4,0
 | The origin's CPU for a changeset | 27.2, 23.4, 25.6 | 24.5, 24.2, 24.7 |
 | p99 of all changes, to the last replica | 151, 105, 114 | 103, 103, 112 |
 
-So the stage is halved, but the whole gains about as much as runs differ by. That client sends `COMMIT` at once. One that pauses for 2 ms finds its large tables built.
+So the stage is halved, but the whole gains about as much as runs differ by. That client sends `COMMIT` at once. One that pauses should find its large tables built, which was not timed.
+
+## All of it together
+
+The same load, with b5d2d0a4 against b5e8c628, which adds this, lineages, the cache of written nodes and [points as decimals](points-as-decimals.md). The command is that of
+`docs/performance.md`, with `--commits 20/s --duration 30s --warmup 6s`. The host kept the cores waiting for 7 s in the first run of "before", and under 2 in the others.
+
+| | Before | After | Target |
+|---|--:|--:|--:|
+| p99 to the last replica, ms | 155, 113, 103 | **95, 98, 96** | 65 |
+| Its median | 55.6, 54.2, 53.7 | 53.4, 54.8, 53.6 | |
+| Until all rows are read back, p99 | 179, 125, 115 | 121, 127, 111 | |
+| `COMMIT` of one row, at the origin | 2.8, 2.6, 2.6 | 2.4, 2.7, 2.6 | |
+| The origin's CPU for a changeset, with all its idle work | 25.3, 24.7, 23.2 | 21.9, 24.4, 22.6 | 5 |
+| kB on a relay's link for a changeset | 9.2, 9.1, 9.4 | 6.9, 6.7, 6.6 | |
+| The largest voter's memory at the end, MB | 788, 781, 825 | 840, 1,107, 888 | |
+
+**Both targets are missed by far.** An edit of 1,750 rows is now confirmed after 29 ms: 12 for its statements, 2 for trees, 6 for packing, 4 for Raft, and 5 for the client and the small statements.
 
 ## The statements
 
