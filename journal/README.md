@@ -105,6 +105,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [dates-zones-and-json](dates-zones-and-json.md): what is stored, and what is shown
 - [spatial-functions](spatial-functions.md): relations and measures, on the plane and on the globe
 - [searches-by-place](searches-by-place.md): joins, the nearest rows, and what a window costs in an index without boxes
+- [tags-and-scans](tags-and-scans.md): tags, totals and the top ten from the stored bytes
 - [settings-that-were-ignored](settings-that-were-ignored.md): where transactions end, and variables that did nothing
 - [footprints](footprints.md): what a transaction depends on, and when it clashes
 - [rows-that-were-changed-back](rows-that-were-changed-back.md): how a transaction meets every change since it began, without holding up the branch
