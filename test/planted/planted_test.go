@@ -142,7 +142,7 @@ var (
 	unpinned = edit{"replication/follower/host.go", "h.f.pins.lowest(h.neededWithoutViews())",
 		"h.neededWithoutViews()"}
 	leavesHome  = edit{"replication/protocol/near.go", "if inUse && !f.isFar(u) &&", "if false && inUse && !f.isFar(u) &&"}
-	noCouriers  = edit{"replication/protocol/referral.go", "return f.config.Settings.Discover &&", "return false &&"}
+	noCouriers  = edit{"replication/protocol/referral.go", "case f.isFar(u):", "case false && f.isFar(u):"}
 	attached    = edit{"replication/protocol/window.go", "if !w.open ||", "if true || !w.open ||"}
 	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
 		"nil, false"}
