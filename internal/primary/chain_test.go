@@ -218,36 +218,38 @@ func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 // Every voter must decide alike, also from its Raft log.
 func TestAWriteLandsOnlyWhileItsSourceReachesACommit(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
-	leader, others := r.roles()
-	main, side := leader.create("main", small), leader.create("side", small)
-	first, commits := side.state.Target, r.edits(side.state.Target, 4)
-	require.Equal(t, make([]error, len(commits)), leader.chain(side, commits))
-	land := func(reaches chunk.Addr) error {
-		next := r.graph.Edit(main.state.Target)
-		p := moveOf(main, next.Root)
-		p.Guards = []reflog.Guard{{Name: side.name, Incarnation: side.state.Incarnation, Reaches: reaches}}
-		_, err := leader.Sequencer().Chain(p, leader.stageOf(next), nil).Submit(t.Context())
-		if err == nil {
-			main.state.Target = next.Root
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		main, side := leader.create("main", small), leader.create("side", small)
+		first, commits := side.state.Target, r.edits(side.state.Target, 4)
+		require.Equal(t, make([]error, len(commits)), leader.chain(side, commits))
+		land := func(reaches chunk.Addr) error {
+			next := r.graph.Edit(main.state.Target)
+			p := moveOf(main, next.Root)
+			p.Guards = []reflog.Guard{{Name: side.name, Incarnation: side.state.Incarnation, Reaches: reaches}}
+			_, err := leader.Sequencer().Chain(p, leader.stageOf(next), nil).Submit(t.Context())
+			if err == nil {
+				main.state.Target = next.Root
+			}
+			return err
 		}
-		return err
-	}
-	require.NoError(t, land(side.state.Target))
-	require.NoError(t, land(first))
+		require.NoError(t, land(side.state.Target))
+		require.NoError(t, land(first))
 
-	reset := moveOf(side, commits[1].Root)
-	reset.Updates[0].Force, side.state.Target = true, commits[1].Root
-	_, err := leader.Submit(t.Context(), reset, nil)
-	require.NoError(t, err)
-	var conflict *reflog.ConflictError
-	require.ErrorAs(t, land(commits[2].Root), &conflict)
-	require.Equal(t, side.name, conflict.Ref.Name)
-	require.NoError(t, land(commits[0].Root))
-	r.agree(main)
+		reset := moveOf(side, commits[1].Root)
+		reset.Updates[0].Force, side.state.Target = true, commits[1].Root
+		_, err := leader.Submit(t.Context(), reset, nil)
+		require.NoError(t, err)
+		var conflict *reflog.ConflictError
+		require.ErrorAs(t, land(commits[2].Root), &conflict)
+		require.Equal(t, side.name, conflict.Ref.Name)
+		require.NoError(t, land(commits[0].Root))
+		r.agree(main)
 
-	disk := others[1].copyDisk()
-	others[1].stop()
-	others[1].restartFrom(disk)
-	r.agree(main)
+		disk := others[1].copyDisk()
+		others[1].stop()
+		others[1].restartFrom(disk)
+		r.agree(main)
+	})
 }
