@@ -136,7 +136,8 @@ type Store struct {
 	resuming *semaphore.Weighted
 
 	// logStart is held to move the start of the log or of a gap, and logEnd to move the head.
-	logStart, logEnd sync.Mutex
+	logStart parallel.SlowLock
+	logEnd   sync.Mutex
 	// mu is held to check a step and publish the next state. It is never held during a write to the disk.
 	mu sync.Mutex
 	// addrs is memory that the checks reuse. mu guards it.

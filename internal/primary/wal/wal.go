@@ -9,9 +9,9 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
@@ -36,8 +36,8 @@ type Log struct {
 	buffer   []byte
 
 	// tidying is held while segments are dropped, and is taken before mu.
-	tidying  sync.Mutex
-	mu       sync.Mutex
+	tidying  parallel.SlowLock
+	mu       parallel.SlowLock
 	segments []segment
 	// hasRecycled is set while a file is ready to become the next segment.
 	hasRecycled bool
