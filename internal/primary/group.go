@@ -290,13 +290,7 @@ func (g *Group) keepTime(ctx context.Context) {
 // keepCurrent finds out whether this voter is caught up, and swaps news with the leader.
 func (g *Group) keepCurrent(ctx context.Context) {
 	for ctx.Err() == nil {
-		// A chunk that a follower needs and this voter lacks is asked of the others.
-		var sources []string
-		for _, name := range g.seat.standing().others() {
-			sources = append(sources, g.links.address(name))
-		}
-		slices.Sort(sources)
-		g.transfer.SetSources(sources)
+		g.transfer.SetSources(g.chunkSources())
 		g.checkClock()
 
 		attempt, cancel := context.WithTimeout(ctx, checkInterval)
@@ -310,6 +304,23 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		<-attempt.Done()
 		cancel()
 	}
+}
+
+// chunkSources are asked for a chunk that a follower needs and this voter lacks. An empty voter knows no members yet, and
+// with nobody to ask it would answer that the chunk is gone.
+func (g *Group) chunkSources() (addresses []string) {
+	s := g.seat.standing()
+	names := s.others()
+	if len(s.Members) == 0 {
+		names = append(names, namesOf(g.settings.Load().Peers)...)
+	}
+	for _, name := range names {
+		if name != g.name {
+			addresses = append(addresses, g.links.address(name))
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 // Reconfigure takes effect at once.
