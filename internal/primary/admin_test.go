@@ -182,7 +182,7 @@ func TestAGroupIsFoundedOnSeededStores(t *testing.T) {
 		source.edit(main, 3)
 		_, err := source.store.Seed(t.Context(), "/seed")
 		require.NoError(t, err)
-		require.ErrorContains(t, bootstrap(t.Context(), source.store, disktest.Over(source.fs()), source.dir, r.voters()),
+		require.ErrorContains(t, Bootstrap(t.Context(), source.store, disktest.Over(source.fs()), source.dir, r.voters()),
 			"already")
 		source.stop()
 

@@ -16,11 +16,7 @@ import (
 // Bootstrap makes st, whose data directory is dir, one of the first voters of a group. Every one of voters must be
 // bootstrapped with the same list and the same data; voters that were not ignore each other.
 // It refuses a directory that has a Raft log: that is a voter's already, and only Promote may start a group from it.
-func Bootstrap(ctx context.Context, st *store.Store, dir string, voters []Voter) error {
-	return bootstrap(ctx, st, disk.System, dir, voters)
-}
-
-func bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir string, voters []Voter) error {
+func Bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir string, voters []Voter) error {
 	if len(voters) == 0 || len(voters) > consensus.MaxMembers {
 		return fmt.Errorf("a primary group has 1 to %d voters, not %d", consensus.MaxMembers, len(voters))
 	}

@@ -27,7 +27,7 @@ func TestARaftLogOfDb34dfcGivesTheSameEntries(t *testing.T) {
 			n.stop()
 			n.disk = emptyDisk()
 			st := n.openStore()
-			require.NoError(t, bootstrap(t.Context(), st, disktest.Over(n.fs()), n.dir, r.voters()))
+			require.NoError(t, Bootstrap(t.Context(), st, disktest.Over(n.fs()), n.dir, r.voters()))
 			require.NoError(t, st.Close())
 
 			packed, err := os.Open("testdata/db34dfc.raft.gz")

@@ -100,7 +100,7 @@ func (r *rig) found(voters int) {
 	}
 	for _, n := range r.nodes {
 		st := n.openStore()
-		require.NoError(r, bootstrap(r.Context(), st, n.filesystem(), n.dir, r.voters()))
+		require.NoError(r, Bootstrap(r.Context(), st, n.filesystem(), n.dir, r.voters()))
 		require.NoError(r, st.Close())
 	}
 	for _, n := range r.nodes {

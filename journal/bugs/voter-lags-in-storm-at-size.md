@@ -18,7 +18,8 @@ is a regression. It was not shown that the storm meets that part.
 **Fix.** [Two](busy-voter-stalls-at-cut-link.md) [faults](slow-disk-voter-never-catches-up.md) of the window are mended, and the storm
 still fails.
 
-**Test.** An expected failure in `TestAVoterWithASlowDiskCatchesUpWithManyWrites`, in `internal/primary/consensus`. The small storms of
+**Test.** An expected failure in `TestAVoterWithASlowDiskCatchesUpWithManyWrites`, in `internal/primary/consensus`, and one in
+`TestASlowDiskAtTheLeaderDelaysNoWrite`, in `internal/verify/sim`: with syncs of 0.5 s at the leader, the slowest write takes 1 s. The small storms of
 CI pass.
 
 **Cost.** Those of the two fixes.

@@ -33,6 +33,8 @@ type edit struct{ file, old, planted string }
 
 const (
 	random          = "TestRandomClusters"
+	randomReal      = "TestRandomRealGroups"
+	leads           = "rl.seat.standing().Leader == rl.name"
 	findOrphans     = "findOrphans(ctx *sql.Context, l *link) error {"
 	checkProtection = "checkProtection(c reflog.Change) error {"
 )
@@ -136,6 +138,10 @@ var bugs = []struct {
 		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)",
 			"chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
 	}, "TestASourceThatSendsBadChunks", ""},
+	{"acknowledge before the sync", acknowledgesEarly("true"), "TestAConfirmedWriteOutlives", ""},
+	{"acknowledge before the sync, at random", acknowledgesEarly("true"), randomReal, ""},
+	{"let only the leader count itself before its sync", acknowledgesEarly(leads), "TestAConfirmedWriteOutlives", ""},
+	{"let only the others acknowledge before their syncs", acknowledgesEarly("!(" + leads + ")"), "TestAConfirmedWriteOutlives", ""},
 }
 
 var (
@@ -147,6 +153,15 @@ var (
 	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
 		"nil, false"}
 )
+
+// acknowledgesEarly tells the core that a record is in the Raft log before it is, if a condition holds.
+func acknowledgesEarly(condition string) []edit {
+	const (
+		write   = "rl.seat.retryOnDisk(ctx, troubleLog, func() error { return rl.appendRecord(ctx, record) })"
+		written = "rl.seat.tell((*consensus.Core).Written)"
+	)
+	return []edit{{"primary/disk.go", "if " + write, "if " + condition + " { " + written + "; " + write + " } else if " + write}}
+}
 
 // builder returns one that plants the edits.
 func builder(t *testing.T, name string, edits []edit) harness.Builder {

@@ -62,6 +62,12 @@ func TestASeedReplaysInItsOrder(t *testing.T) {
 	requireReplays(t, job, 2)
 }
 
+func TestRealVotersReplayInTheirOrder(t *testing.T) {
+	job := ordered(t, "./internal/verify/sim")
+	job.Run, job.Args = randomReal, []string{"-seeds=1"}
+	requireReplays(t, job, 10)
+}
+
 func TestTheOrderDecidesEverySourceOfChance(t *testing.T) {
 	job := ordered(t, specimens)
 	job.Run = "TestEverySourceOfChance"

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -238,7 +239,7 @@ func bootstrap(ctx context.Context, path, cluster string, voters []primary.Voter
 	if err != nil {
 		return err
 	}
-	return errors.Join(primary.Bootstrap(ctx, st, n.Data, voters), st.Close())
+	return errors.Join(primary.Bootstrap(ctx, st, disk.System, n.Data, voters), st.Close())
 }
 
 func exists(path string) bool {

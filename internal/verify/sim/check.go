@@ -18,7 +18,8 @@ const checkInterval = 250 * time.Millisecond
 // check runs after every step of a process: one history, never the past, and bounded staleness.
 func (p *process) check() {
 	w, head := p.w, p.store.Head()
-	t := &w.primary.truth
+	w.top.observe()
+	t := &w.truth
 	if t.isAbandoned(p.last.head) {
 		p.checkAbandoned()
 		return
@@ -43,11 +44,11 @@ func (p *process) check() {
 }
 
 func (p *process) checkAnswer(position reflog.Position) {
-	w, t := p.w, &p.w.primary.truth
+	w, t := p.w, &p.w.truth
 	if position < p.shown {
 		w.fail("%s shows position %d after it showed %d", p.Name, position, p.shown)
 	}
-	p.shown = position
+	p.shown, p.hasAnswered = position, true
 	if position < t.head() {
 		if age := w.now - t.after(position).at; age > w.MaxStaleness {
 			w.fail("%s answers at position %d, which has been out of date for %s", p.Name, position, age)
@@ -95,7 +96,7 @@ func (p *process) checkResync(from reflog.Position) {
 	p.w.checkStore(p.Name, p.store, p.Role)
 	if from == 0 {
 		p.w.see("first copy")
-	} else if floor := p.w.primary.roster.Rules.Floor; from < floor {
+	} else if floor := p.w.top.floor(); from < floor {
 		p.w.see("resync")
 	} else {
 		p.w.fail("%s was resynced from position %d, although the floor is %d", p.Name, from, floor)
@@ -110,7 +111,8 @@ func (w *world) checkRefs(name string, view repo.View, selected reflog.Selection
 		refs = append(refs, live)
 	}
 	position := view.Head().Position
-	if want := w.primary.truth.at(position).refs; !slices.Equal(refs, want) {
+	isForeign := func(live reflog.LiveRef) bool { return live.Database != database } // real voters have refs of their own
+	if want := slices.DeleteFunc(slices.Clone(w.truth.at(position).refs), isForeign); !slices.Equal(refs, want) {
 		w.fail("%s shows %v at position %d, and the primary had %v", name, refs, position, want)
 	}
 	return targetsOf(refs, selected)
@@ -130,20 +132,21 @@ func targetsOf(refs []reflog.LiveRef, selected reflog.Selection) (targets []chun
 func (w *world) checkStore(name string, st *store.Store, role status.Role) {
 	view := st.View()
 	defer view.Release()
-	if w.primary.truth.isAbandoned(view.Head().Position) {
+	w.top.observe()
+	if w.truth.isAbandoned(view.Head().Position) {
 		return
 	}
 	targets := w.checkRefs(name, view, st.Keeps())
 	// An entry that is applied twice in a row leaves the head and the refs as they were, but not their count.
-	if count, want := st.Stats().Refs, len(w.primary.truth.at(view.Head().Position).refs); count != uint64(want) {
+	if count, want := st.Stats().Refs, len(w.truth.at(view.Head().Position).refs); count != uint64(want) {
 		w.fail("%s counts %d refs at position %d, and has %d", name, count, view.Head().Position, want)
 	}
 	if st.HasGap() {
 		return
 	}
-	earliest := max(st.Oldest(), w.primary.roster.Rules.Floor)
+	earliest := max(st.Oldest(), w.top.floor())
 	if role != status.Replica && earliest < view.Head().Position {
-		targets = append(targets, targetsOf(w.primary.truth.at(earliest).refs, st.Keeps())...)
+		targets = append(targets, targetsOf(w.truth.at(earliest).refs, st.Keeps())...)
 	}
 	_, err := chunktest.Walk(ctx, view, targets...)
 	w.must(err, name, "read all that it keeps")

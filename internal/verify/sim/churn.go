@@ -21,14 +21,19 @@ const (
 
 var shape = chunktest.Shape{Depth: 1, Fanout: 3, LeafSize: 24}
 
+// churn draws the changes of branches.
 type churn struct {
-	// targets are recent ones, most of them orphaned by now. abandoned are those of shipments that never landed.
-	targets, abandoned []chunk.Addr
+	w     *world
+	truth *truth
+	// submit reports false if the write is refused at once.
+	submit func([]chunk.Chunk, ...reflog.Update) bool
+	// targets are recent ones, most of them orphaned by now.
+	targets []chunk.Addr
 }
 
 func branch(name string) reflog.Ref { return reflog.Ref{Database: database, Name: name} }
 
-func (p *primary) randomBranch() string { return fmt.Sprint("b", p.w.IntN(branchNames)) }
+func (c *churn) randomBranch() string { return fmt.Sprint("b", c.w.IntN(branchNames)) }
 
 // change makes one entry, or a burst.
 func (p *primary) change() {
@@ -54,25 +59,25 @@ func (p *primary) burst() {
 	p.w.see("burst")
 }
 
-func (p *primary) changeBranch(name string) {
-	w, state := p.w, p.truth.refs[branch(name)]
+func (c *churn) changeBranch(name string) {
+	w, state := c.w, c.truth.refs[branch(name)]
 	switch roll := w.IntN(10); {
-	case roll < 2 && len(p.churn.targets) > 0:
+	case roll < 2 && len(c.targets) > 0:
 		// At an old commit, whose chunks are not sent again: those below may have pruned them.
-		p.set(name, chunktest.Commit{Root: pick(w.dice, p.churn.targets)})
+		c.set(name, chunktest.Commit{Root: pick(w.dice, c.targets)})
 	case !state.Exists() || roll == 2:
-		p.set(name, w.graph.Tree(shape))
+		c.set(name, w.graph.Tree(shape))
 	case roll == 3:
-		p.set(name, chunktest.Commit{})
+		c.set(name, chunktest.Commit{})
 	case roll == 4:
-		p.set(name, chunktest.Commit{})
-		p.set(name, chunktest.Commit{Root: state.Target})
+		c.set(name, chunktest.Commit{})
+		c.set(name, chunktest.Commit{Root: state.Target})
 	case roll == 5:
-		p.propose(nil, nil, p.move(name, chunk.Addr{}), reflog.Update{Name: p.randomBranch(), Target: state.Target})
+		c.submit(nil, c.move(name, chunk.Addr{}), reflog.Update{Name: c.randomBranch(), Target: state.Target})
 	case roll == 6:
-		p.set(name, w.graph.Amend(state.Target))
+		c.set(name, w.graph.Amend(state.Target))
 	default:
-		p.set(name, w.graph.Edit(state.Target))
+		c.set(name, w.graph.Edit(state.Target))
 	}
 }
 
@@ -95,13 +100,13 @@ func (p *primary) shipAtRandom(origin *voter, name string) {
 	})
 }
 
-func (p *primary) move(name string, target chunk.Addr) reflog.Update {
-	return reflog.Update{Name: name, Expect: p.truth.refs[branch(name)], Target: target}
+func (c *churn) move(name string, target chunk.Addr) reflog.Update {
+	return reflog.Update{Name: name, Expect: c.truth.refs[branch(name)], Target: target}
 }
 
 // set points a branch at a commit, or deletes it if that is zero.
-func (p *primary) set(name string, commit chunktest.Commit) bool {
-	return p.propose(commit.Chunks, nil, p.move(name, commit.Root))
+func (c *churn) set(name string, commit chunktest.Commit) bool {
+	return c.submit(commit.Chunks, c.move(name, commit.Root))
 }
 
 // propose makes an entry, and returns false if the primary refuses it. Its chunks go with it, unless they were shipped.
@@ -127,7 +132,11 @@ func (p *primary) propose(chunks []chunk.Chunk, shipped *bundle.Reference, updat
 		return false
 	}
 	w.must(err, "the primary", "apply an entry")
-	p.record(entry)
-	p.churn.targets = append(slices.Clone(p.churn.targets[max(0, len(p.churn.targets)-60):]), entry.Targets()...)
+	w.record(entry)
+	p.remember(entry)
 	return true
+}
+
+func (c *churn) remember(e *reflog.Entry) {
+	c.targets = append(slices.Clone(c.targets[max(0, len(c.targets)-60):]), e.Targets()...)
 }

@@ -35,7 +35,7 @@ func (p *process) readAtRandom() {
 }
 
 func (p *process) readLatest() {
-	w, confirmed := p.w, p.w.primary.truth.head()
+	w, confirmed := p.w, p.w.truth.head()
 	p.tasks.Go(func() {
 		view, err := p.follower.Read(p.life, repo.Need{Latest: true})
 		if err != nil {
@@ -76,7 +76,7 @@ func (p *process) begin() *transaction {
 func (tx *transaction) readAll() {
 	w, position := tx.w, tx.view.Head().Position
 	targets := w.checkRefs(tx.Name, tx.view, reflog.Selection{})
-	remoteReads := tx.follower.Status().RemoteReads
+	remoteReads, voterWasBehind := tx.follower.Status().RemoteReads, w.top.watchFor(position)
 	tx.tasks.Go(func() {
 		_, err := chunktest.Walk(tx.life, tx.view, targets...)
 		w.post(func() {
@@ -87,7 +87,7 @@ func (tx *transaction) readAll() {
 				tx.view.Release()
 				tx.open = slices.DeleteFunc(tx.open, func(other *transaction) bool { return other == tx })
 				tx.done, tx.err = true, err
-				tx.checkRead(position, err)
+				tx.checkRead(position, err, voterWasBehind())
 				if err == nil && tx.follower.Status().RemoteReads > remoteReads {
 					w.see("read through")
 				}
@@ -97,8 +97,9 @@ func (tx *transaction) readAll() {
 }
 
 // checkRead lets a read fail only with an error that invites another try. That its chunks are gone for good is excused
-// only if the floor passed its position when the node's own hold had run out.
-func (p *process) checkRead(position reflog.Position, err error) {
+// only if the floor passed its position when the node's own hold had run out. A voter that is behind also says so, if it
+// reaches only others that are.
+func (p *process) checkRead(position reflog.Position, err error, voterWasBehind bool) {
 	switch w := p.w; {
 	case err == nil:
 		w.see("read")
@@ -106,10 +107,12 @@ func (p *process) checkRead(position reflog.Position, err error) {
 		w.fail("%s cannot read all that it shows at position %d: %v", p.Name, position, err)
 	case !chunk.IsMissing(err):
 		w.see("read found no source")
+	case voterWasBehind:
+		w.see("read met a voter that was behind")
 	case position < p.overrun:
 		w.see("chunks pruned past a hold")
 	default:
 		w.fail("%s still had its hold on position %d, and the chunks were pruned; the floor is %d: %v",
-			p.Name, position, w.primary.roster.Rules.Floor, err)
+			p.Name, position, w.top.floor(), err)
 	}
 }

@@ -23,9 +23,9 @@ const (
 // checkConvergence demands that a healed cluster comes to one state, that the floor reaches it, that it falls quiet,
 // and that nothing is left of what was rolled back.
 func (w *world) checkConvergence() {
-	head, lagging := w.primary.store.Head().Position, w.now+min(w.LongestFault, 90*time.Second)
+	lagging := w.now + min(w.LongestFault, 90*time.Second)
 	w.await("the cluster converges", settling+w.Limits.MinHistory, func() bool {
-		return w.now >= lagging && w.primary.roster.Rules.Floor == head && len(w.stragglers()) == 0
+		return w.now >= lagging && len(w.top.stragglers())+len(w.stragglers()) == 0 && w.top.floor() == w.truth.head()
 	})
 	w.hushed = true
 	w.await("the clients end", settling+2*w.CollectGap, func() bool {
@@ -78,8 +78,8 @@ func (w *world) checkSurvivors() {
 func (w *world) await(what string, patience time.Duration, holds func() bool) {
 	for deadline := w.now + patience; !holds(); w.runFor(checkInterval) {
 		if w.now > deadline {
-			w.fail("waited %s in vain until %s; the head is %d and the floor %d, held by %q; %v", patience, what,
-				w.primary.truth.head(), w.primary.roster.Rules.Floor, w.primary.roster.HeldBy, w.stragglers())
+			w.fail("waited %s in vain until %s; the head is %d and the floor %d; %v; %v", patience, what,
+				w.truth.head(), w.top.floor(), w.top.stragglers(), w.stragglers())
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (w *world) await(what string, patience time.Duration, holds func() bool) {
 // stragglers describes the running nodes that are not ready, whole, at the floor and on their own upstreams.
 func (w *world) stragglers() (nodes []string) {
 	for _, n := range w.nodes {
-		if p := n.process; p != nil && (!n.isCurrent() || p.borrows() || p.floor() != w.primary.roster.Rules.Floor) {
+		if p := n.process; p != nil && (!n.isCurrent() || p.borrows() || p.floor() != w.top.floor()) {
 			nodes = append(nodes, fmt.Sprintf("%+v", p.follower.Status()))
 		}
 	}
@@ -124,7 +124,7 @@ func (w *world) runSteadily(d time.Duration) {
 // isCurrent reports whether the node answers at the primary's head, and has all that it keeps.
 func (n *node) isCurrent() bool {
 	p := n.process
-	return p != nil && reflect.DeepEqual(p.store.Head(), n.w.primary.store.Head()) && !p.store.HasGap() &&
+	return p != nil && reflect.DeepEqual(p.store.Head(), n.w.top.head()) && !p.store.HasGap() &&
 		p.follower.Status().State == status.Ready
 }
 
@@ -155,7 +155,7 @@ func (w *world) finish(all ...*transaction) {
 }
 
 func (w *world) collectEverywhere() {
-	w.primary.collect(true)
+	w.top.collect(true)
 	for _, n := range w.nodes {
 		if p := n.process; p != nil {
 			p.step(func() { p.collect(true) })
@@ -172,7 +172,7 @@ func (w *world) checkQuiet() {
 	asks := 2 * len(w.nodes) * int(quiet/min(w.MaxStaleness/5, 2*time.Second)+1)
 	limit := int(quiet.Seconds())*heartbeatsPerSecond + int(quiet/protocol.TickInterval) + asks
 	for _, l := range w.network.wires {
-		if l.records > 0 || l.messages > limit {
+		if isRaft := slices.Contains(w.voterNames(), l.from); l.records > 0 || l.messages > limit && !(isRaft && w.Real != nil) {
 			w.fail("the link from %s to %s carried %d entries and %d messages in %s of quiet",
 				l.from, l.to, l.records, l.messages, quiet)
 		}
@@ -181,15 +181,15 @@ func (w *world) checkQuiet() {
 
 // checkNothingIsLeft runs once the floor has passed every entry, so that no shipment is worth keeping.
 func (w *world) checkNothingIsLeft() {
-	for _, v := range w.primary.voters {
-		w.checkNoSpools("a voter", v.store)
+	for name, st := range w.top.stores() {
+		w.checkNoSpools(name, st)
 	}
 	for _, n := range w.nodes {
 		w.checkNoSpools(n.Name, n.process.store)
 	}
 	w.checkNoUnnamedFiles()
 	w.collectEverywhere()
-	w.checkNoNodeHas(w.primary.churn.abandoned...)
+	w.checkNoNodeHas(w.rolledBack...)
 }
 
 // checkNoSpools checks the store's own count, by which it decides whether there is room for more shipments.
@@ -200,7 +200,9 @@ func (w *world) checkNoSpools(name string, st *store.Store) {
 }
 
 func (w *world) checkNoNodeHas(roots ...chunk.Addr) {
-	w.checkLacks("the primary", w.primary.store, roots...)
+	for name, st := range w.top.stores() {
+		w.checkLacks(name, st, roots...)
+	}
 	for _, n := range w.nodes {
 		w.checkLacks(n.Name, n.process.store, roots...)
 	}

@@ -3,23 +3,29 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+type fault struct {
+	name       string
+	begin, end func()
+}
+
+func nothing() {}
+
 // injectFault starts one fault, and arranges its end.
 func (w *world) injectFault() {
-	n, p := pick(w.plan, w.nodes), w.primary
+	n := pick(w.plan, w.nodes)
 	if w.plan.chance(0.3) {
 		n = w.nodes[w.plan.IntN(w.Relays)]
 	}
-	l, v, keeps := pick(w.plan, n.wires), pick(w.plan, p.voters), w.randomKeeps()
-	nothing := func() {}
-	fault := pick(w.plan, []struct {
-		name       string
-		begin, end func()
-	}{
+	l := pick(w.plan, n.wires)
+	voter, ofGroup := w.top.faults(n)
+	keeps := w.randomKeeps()
+	fault := pick(w.plan, slices.Concat([]fault{
 		{"kill", func() { n.crash(false) }, n.start},
 		{"power loss", func() { n.crash(true) }, n.start},
 		{"kill while filling in", func() { n.killIn = 1 + w.IntN(12) }, func() { n.killIn = 0; n.start() }},
@@ -34,27 +40,22 @@ func (w *world) injectFault() {
 		{"garble", func() { l.garbled = true }, l.mend},
 		{"reset", l.reset, nothing},
 		{"clock jump", n.jumpClock, nothing},
-		{"leader's clock jump", func() { p.offset += w.upTo(1000 * time.Hour) }, nothing},
-		{"voter down", v.stop, v.start},
-		{"no leader", p.depose, p.elect},
+	}, ofGroup, []fault{
 		{"change of keep", func() { n.keep(keeps) }, nothing},
 		{"spoilt cache", func() { n.spoilCache(pick(w.dice, cacheFaults)) }, nothing},
-	})
+	}))
 	// Most faults are short, and a few outlast the hold.
 	length := w.plan.upTo(w.plan.upTo(w.LongestFault))
 	w.see(fault.name)
 	w.result.Faults = append(w.result.Faults, fmt.Sprintf("%s: %s (%s, %s, %s) for %s",
-		w.now.Round(time.Millisecond), fault.name, n.Name, l.to, v.name, length.Round(time.Millisecond)))
+		w.now.Round(time.Millisecond), fault.name, n.Name, l.to, voter, length.Round(time.Millisecond)))
 	fault.begin()
 	w.after(length, fault.end)
 }
 
 func (w *world) heal() {
 	w.healed = true
-	w.primary.elect()
-	for _, v := range w.primary.voters {
-		v.start()
-	}
+	w.top.heal()
 	for _, l := range w.network.wires {
 		l.mend()
 	}

@@ -37,7 +37,10 @@ func (s *socket) serves(name string) bool {
 }
 
 // unreliable marks the protocol's own messages. They are lost, doubled and reordered, which is worse than TCP does.
-func (s *socket) unreliable() bool { return s.serves("follow") || s.serves("join") }
+// Reports with signatures are spared, since a certificate crosses each connection only once.
+func (s *socket) unreliable() bool {
+	return s.serves("follow") && (s.goesDown() || s.owner.w.authority == nil) || s.serves("join")
+}
 
 func (s *socket) goesDown() bool { return s.way == &s.wire.down }
 

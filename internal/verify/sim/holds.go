@@ -80,9 +80,7 @@ func (p *primary) checkFloor(before reflog.Position) {
 	// The roster counts time in steps, and a jump of the leader's clock makes one step count in full.
 	step, jumps := w.Limits.Interval(), w.result.Seen["leader's clock jump"]
 	slack := 2*max(step, time.Second)*time.Duration(jumps) + step
-	if age := w.now - p.truth.at(floor).at; age < w.Limits.MinHistory-slack {
-		w.fail("the floor is at entry %d, which is only %s old", floor, age)
-	}
+	w.checkMinHistory(floor, slack)
 	for _, n := range w.nodes {
 		m := p.holds[n.Name]
 		if m == nil || m.durable >= floor {
@@ -96,4 +94,10 @@ func (p *primary) checkFloor(before reflog.Position) {
 		w.see("hold ran out")
 	}
 	w.see("floor rose")
+}
+
+func (w *world) checkMinHistory(floor reflog.Position, slack time.Duration) {
+	if age := w.now - w.truth.at(floor).at; age < w.Limits.MinHistory-slack {
+		w.fail("the floor is at entry %d, which is only %s old", floor, age)
+	}
 }

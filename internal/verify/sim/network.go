@@ -132,7 +132,7 @@ func (l *wire) reset() {
 
 // connect is the program's peer.Credentials.Connect. It takes the two round trips of TCP and TLS.
 func (p *program) connect(dialling context.Context, address, service string) (peer.Stream, error) {
-	w := p.w
+	w, address := p.w, hostOf(address)
 	return ask(dialling, w, func(answer func(peer.Stream, error)) {
 		l := w.wire(w.dice, p.credentials.Name, address)
 		if service == (peer.Service{Name: "follow"}).Offer() {

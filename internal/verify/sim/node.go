@@ -49,7 +49,7 @@ func (w *world) addNode(placement Placement) *node {
 	n := &node{Placement: placement, w: w, disk: vfs.NewCrashableMem(), format: chunktest.Format{},
 		cacheSize: pick(w.plan, []int64{16 << 10, 1 << 30})}
 	for _, address := range n.Upstreams {
-		n.wires = append(n.wires, w.wire(w.plan, n.Name, address))
+		n.wires = append(n.wires, w.wire(w.plan, n.Name, hostOf(address)))
 	}
 	n.newCacheDir()
 	n.boot()
@@ -63,9 +63,13 @@ func (n *node) boot() {
 }
 
 func (w *world) openStore(name string, disk vfs.FS, keepHistory bool) *store.Store {
+	return w.openSyncingStore(name, disk, keepHistory, 0)
+}
+
+func (w *world) openSyncingStore(name string, disk vfs.FS, keepHistory bool, syncInterval time.Duration) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: watchedDisk{FS: disktest.Over(disk), owner: name, open: &w.openFiles},
-		Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory, Logger: silent,
+		Dir: dataDir, FS: watchedDisk{FS: disktest.Over(disk), owner: name, open: &w.openFiles},
+		Cluster: cluster, Format: chunktest.Format{}, KeepHistory: keepHistory, SyncInterval: syncInterval, Logger: silent,
 	})
 	w.must(err, name, "open its store")
 	return st
@@ -79,9 +83,10 @@ type process struct {
 	store    *store.Store
 	follower *follower.Follower
 	// frozenAt is what its clock shows while it is paused.
-	frozenAt atomic.Int64
-	last     progress
-	open     []*transaction
+	frozenAt    atomic.Int64
+	last        progress
+	hasAnswered bool
+	open        []*transaction
 }
 
 // start assembles a follower as package node does.

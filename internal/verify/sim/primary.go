@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -18,9 +18,9 @@ import (
 
 const groupSecret = "known to the voters"
 
-// primary is the group as its followers see it.
+// primary stands in for the group, as its followers see it.
 type primary struct {
-	w      *world
+	churn
 	disk   *vfs.MemFS
 	store  *store.Store
 	signer *reflog.Signer
@@ -34,17 +34,18 @@ type primary struct {
 	announced    []bundle.Notice
 	distributors []protocol.Distributor
 
-	truth truth
 	holds holdWatch
-	churn churn
 }
 
 func newPrimary(w *world) *primary {
-	p := &primary{w: w, disk: vfs.NewCrashableMem(), truth: newTruth(), holds: holdWatch{}}
+	p := &primary{disk: vfs.NewCrashableMem(), holds: holdWatch{}}
+	p.churn = churn{w: w, truth: &w.truth, submit: func(chunks []chunk.Chunk, updates ...reflog.Update) bool {
+		return p.propose(chunks, nil, updates...)
+	}}
 	p.signer = reflog.NewSigner([]byte(groupSecret))
 	p.store = w.openStore("the primary", p.disk, true)
-	for i := range w.Voters {
-		v := &voter{primary: p, name: fmt.Sprint("voter", i)}
+	for _, name := range w.voterNames() {
+		v := &voter{primary: p, name: name}
 		p.voters = append(p.voters, v)
 		v.start()
 	}
@@ -55,6 +56,44 @@ func newPrimary(w *world) *primary {
 	p.every(w.Limits.Interval(), p.progress)
 	p.every(w.CollectGap, func() { p.collect(w.chance(0.3)) })
 	return p
+}
+
+// observe has nothing to do, since propose records each entry.
+func (*primary) observe() {}
+
+func (p *primary) head() reflog.Head { return p.store.Head() }
+
+func (p *primary) floor() reflog.Position { return p.roster.Rules.Floor }
+
+func (*primary) watchFor(reflog.Position) func() bool { return func() bool { return false } }
+
+func (p *primary) stragglers() []string {
+	if p.floor() == p.head().Position {
+		return nil
+	}
+	return []string{"the floor is held by " + p.roster.HeldBy}
+}
+
+func (p *primary) stores() map[string]*store.Store {
+	return map[string]*store.Store{"the primary": p.store}
+}
+
+func (p *primary) close() { p.w.must(p.store.Close(), "the primary", "close its store") }
+
+func (p *primary) faults(*node) (voter string, _ []fault) {
+	v := pick(p.w.plan, p.voters)
+	return v.name, []fault{
+		{"leader's clock jump", func() { p.offset += p.w.upTo(1000 * time.Hour) }, nothing},
+		{"voter down", v.stop, v.start},
+		{"no leader", p.depose, p.elect},
+	}
+}
+
+func (p *primary) heal() {
+	p.elect()
+	for _, v := range p.voters {
+		v.start()
+	}
 }
 
 func (p *primary) clock() time.Duration { return p.w.now + p.offset }

@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-const cluster = "sim"
+const cluster, dataDir = "sim", "data"
 
 var silent = slog.New(slog.DiscardHandler)
 
@@ -41,8 +41,8 @@ type program struct {
 func (w *world) newProgram(name string, role status.Role) *program {
 	p := &program{w: w, afterStep: func() {}}
 	p.life, p.end = context.WithCancel(ctx)
-	p.credentials = &peer.Credentials{Identity: peer.Identity{Cluster: cluster, Name: name, Role: role},
-		Connect: p.connect}
+	p.credentials = w.credentialsOf(peer.Identity{Cluster: cluster, Name: name, Role: role})
+	p.credentials.Connect = p.connect
 	p.server = peer.NewServer(p.credentials, silent)
 	w.network.listening[name] = p
 	p.every(checkInterval, func() {
@@ -51,6 +51,18 @@ func (w *world) newProgram(name string, role status.Role) *program {
 		}
 	})
 	return p
+}
+
+// credentialsOf has keys only beside real voters, which believe no relayed report that its follower has not signed.
+func (w *world) credentialsOf(id peer.Identity) *peer.Credentials {
+	if w.authority == nil {
+		return &peer.Credentials{Identity: id}
+	}
+	pair, err := w.authority.Issue(id)
+	w.must(err, id.Name, "get a certificate")
+	credentials, err := peer.NewCredentials(w.authority.Cert, pair.Cert, pair.Key)
+	w.must(err, id.Name, "read its certificate")
+	return credentials
 }
 
 func (p *program) dead() bool { return p.life.Err() != nil }

@@ -22,7 +22,7 @@ func (p *primary) promote() {
 	entry := reflog.BeginEpoch(head, number, reflog.Loss{}, time.Now())
 	p.signer.Sign(entry)
 	p.w.must(p.store.Apply(ctx, store.Batch{Record: store.Record{Entry: entry}}), "the primary", "begin an epoch")
-	p.record(entry)
+	p.w.record(entry)
 	p.roster.BeginEpoch(number, min(p.roster.Rules.Floor, head.Position))
 	if p.tracker != nil {
 		p.depose()

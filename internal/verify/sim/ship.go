@@ -75,7 +75,7 @@ func (s *shipping) land() {
 }
 
 func (s *shipping) rollBack() {
-	s.churn.abandoned = append(s.churn.abandoned, s.commit.Root)
+	s.w.rolledBack = append(s.w.rolledBack, s.commit.Root)
 	s.w.see("shipment rolled back")
 	s.withdraw()
 }

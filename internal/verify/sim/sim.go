@@ -1,6 +1,7 @@
 // Package sim runs a whole cluster in simulated time. Its relays and replicas are production code from the sockets
 // inwards: replication, transfer, the cache and the store. The clock, the network and the stores' disks are simulated.
-// The primary group is one reliable log behind several voters: its own simulation is in package consensus.
+// So are the voters, if Scenario.Real is set. Otherwise a stand-in plays them: one reliable log, which is far quicker, and
+// which a script can steer.
 //
 // A run has faults under churn, then heals, and must converge and fall quiet. The promises are checked at every step.
 //
@@ -8,7 +9,11 @@
 // blocked, and checks the node. The others reach the world only by posting to it. A seed fixes the topology and the
 // faults. The order in which a node's goroutines run is fixed too under test/suite, but not under go test.
 //
-// To add a kind of fault, add a line to injectFault. To add a scripted case, follow those in pruning_test.go.
+// To add a kind of fault, add a line to injectFault or realGroup.faults. To add a scripted case, follow those in
+// pruning_test.go or realgroup_test.go.
+//
+// The clock stands still while a goroutine waits for a sync.Mutex. If a run hangs, look for one that is held during a
+// voter's sync, and make it a parallel.SlowLock.
 package sim
 
 import (
@@ -54,6 +59,18 @@ type Scenario struct {
 	Discover bool
 	// Feeds is every follower's setting.
 	Feeds int
+	// Real, if not nil, has package primary play the voters. BurstGap, Bare, LosesVoters and Promotions need the stand-in.
+	Real *RealVoters
+}
+
+// RealVoters describes their machines.
+type RealVoters struct {
+	// Distance bounds the latency between two, and Sync the time that a sound disk takes.
+	Distance, Sync time.Duration
+	// Tearing is the chance that a power loss keeps half of the blocks that were not synced, and not none.
+	Tearing float64
+	// RaftLogBytes is their option.
+	RaftLogBytes int64
 }
 
 // Placement is a follower. Its name is also its address, and the voters are voter0, voter1 and so on.
@@ -81,6 +98,21 @@ func Random(seed uint64) Scenario {
 		Discover: r.IntN(2) == 0,
 		Feeds:    []int{0, 0, 1, 4}[r.IntN(4)],
 	}
+}
+
+// RandomReal returns a scenario of about a minute with three or five real voters. In half of them no hold can run out.
+func RandomReal(seed uint64) Scenario {
+	s, d := Random(seed), newDice(seed, 3)
+	s.Voters, s.Relays, s.Replicas = pick(d, []int{3, 3, 5}), 1+d.IntN(2), 1+d.IntN(3)
+	s.Duration, s.LongestFault = time.Minute, 5*time.Second+d.upTo(20*time.Second)
+	s.ChangeGap, s.FaultGap = 100*time.Millisecond+d.upTo(400*time.Millisecond), time.Second+d.upTo(2*time.Second)
+	s.Rate, s.Shipping, s.Bare, s.LosesVoters = 1<<20<<d.IntN(4), 0.005, 0, false
+	s.Limits.Hold = pick(d, []time.Duration{s.Limits.Hold / 4, time.Hour})
+	s.Real = &RealVoters{
+		Distance: pick(d, []time.Duration{0, time.Millisecond, maxLatency}), Sync: 10 * time.Millisecond,
+		Tearing: 0.3, RaftLogBytes: pick(d, []int64{0, 16 << 10}),
+	}
+	return s
 }
 
 // Result is what a run that kept every promise did.

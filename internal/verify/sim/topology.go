@@ -29,12 +29,9 @@ func (w *world) buildTopology() {
 // randomPlacements gives every node a way to the primary, and then adds links at random: diamonds, cycles and
 // self-loops.
 func (w *world) randomPlacements() (placements []Placement) {
-	var voters, relays []string
-	for _, v := range w.primary.voters {
-		voters = append(voters, v.name)
-	}
+	var relays []string
 	for i := range w.Relays + w.Replicas {
-		p := Placement{Role: status.Replica, Upstreams: slices.Clone(voters), Keeps: w.randomKeeps()}
+		p := Placement{Role: status.Replica, Upstreams: w.voterAddresses(), Keeps: w.randomKeeps()}
 		if len(relays) > 0 && (i >= w.Relays || w.plan.chance(0.7)) {
 			p.Upstreams = []string{pick(w.plan, relays)}
 		}

@@ -44,18 +44,18 @@ func (t *truth) at(position reflog.Position) prefix { return t.prefixes[t.indexA
 // after returns the state that follows a position below the head.
 func (t *truth) after(position reflog.Position) prefix { return t.prefixes[t.indexAfter(position)] }
 
-func (p *primary) record(e *reflog.Entry) {
-	t := &p.truth
+func (w *world) record(e *reflog.Entry) {
+	t := &w.truth
 	for _, c := range e.Changes {
 		id := incarnation{c.Ref, c.Incarnation}
 		if t.buried[id] {
-			p.w.fail("entry %d brings back incarnation %d of %s", e.Position, c.Incarnation, c.Ref)
+			w.fail("entry %d brings back incarnation %d of %s", e.Position, c.Incarnation, c.Ref)
 		}
 		if c.Kind == reflog.Delete {
 			t.buried[id] = true
 		}
 	}
 	t.refs.Apply(e.Changes)
-	t.prefixes = append(t.prefixes, prefix{position: e.Position, hash: e.Hash, at: p.w.now, refs: t.refs.Sorted()})
-	p.w.see("entry")
+	t.prefixes = append(t.prefixes, prefix{position: e.Position, hash: e.Hash, at: w.now, refs: t.refs.Sorted()})
+	w.see("entry")
 }

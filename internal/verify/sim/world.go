@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/verify/sim/agenda"
 )
 
@@ -37,10 +39,17 @@ type world struct {
 	// votersLost keeps the voters down, whatever fault ends meanwhile.
 	votersLost bool
 
-	graph   *chunktest.Graph
+	graph *chunktest.Graph
+	truth truth
+	// rolledBack are the roots of shipments that never landed.
+	rolledBack []chunk.Addr
+	top        top
+	// primary is top if that is the stand-in, and else nil.
 	primary *primary
-	nodes   []*node
-	network network
+	// authority is nil beside the stand-in.
+	authority *peer.Authority
+	nodes     []*node
+	network   network
 	// programs counts those that have yet to end, the killed ones included.
 	programs sync.WaitGroup
 	// hushed keeps clients from beginning transactions.
@@ -52,7 +61,7 @@ type world struct {
 // Run plays a scenario. Its error is a *Violation.
 func Run(t *testing.T, scenario Scenario) (Result, error) {
 	return play(t, scenario, func(w *world) {
-		w.repeat(w.dice, w.ChangeGap, w.primary.change)
+		w.repeat(w.dice, w.ChangeGap, w.top.change)
 		w.repeat(w.plan, w.FaultGap, w.injectFault)
 		if w.BurstGap > 0 {
 			w.repeat(w.dice, w.BurstGap, w.primary.burst)
@@ -60,6 +69,10 @@ func Run(t *testing.T, scenario Scenario) (Result, error) {
 		w.runUntil(w.Duration)
 		if w.LosesVoters {
 			w.checkSurvivors()
+		}
+		if g, isReal := w.top.(*realGroup); isReal {
+			w.heal()
+			g.checkService()
 		}
 	})
 }
@@ -72,11 +85,16 @@ func play(t *testing.T, scenario Scenario, script func(*world)) (result Result, 
 			Scenario: scenario, dice: newDice(scenario.Seed, 1), plan: newDice(scenario.Seed, 2), dir: dir,
 			began: time.Now(),
 			mail:  mailbox{arrived: make(chan struct{}, 1)}, graph: chunktest.NewGraph(scenario.Seed),
-			network: newNetwork(),
-			result:  Result{Seen: map[string]int{}},
+			network: newNetwork(), truth: newTruth(),
+			result: Result{Seen: map[string]int{}},
 		}
 		err = violationOf(func() {
-			w.primary = newPrimary(w)
+			if scenario.Real != nil {
+				w.top = newRealGroup(w)
+			} else {
+				w.primary = newPrimary(w)
+				w.top = w.primary
+			}
 			w.buildTopology()
 			script(w)
 			w.heal()
@@ -119,7 +137,9 @@ func (w *world) shutDown() {
 	case <-time.After(time.Minute):
 		w.fail("a program has not ended a minute after it was told to")
 	}
-	w.must(w.primary.store.Close(), "the primary", "close its store")
+	if w.top != nil {
+		w.top.close()
+	}
 	synctest.Wait()
 	w.checkNoOpenFiles(w.dir)
 	w.checkNoUnnamedFiles()

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+)
+
+// withRealVoters plays a case once the voters, a relay and a replica are ready. The first of the voters leads.
+func withRealVoters(t *testing.T, count int, do func(g *realGroup, voters []*realVoter)) {
+	t.Parallel()
+	scenario := Scenario{
+		Seed: 1, Voters: count, Real: &RealVoters{Distance: time.Millisecond, Sync: 2 * time.Millisecond},
+		Limits: roster.Limits{Hold: time.Hour, MinHistory: time.Second}, MaxStaleness: 30 * time.Second,
+		CollectGap: 10 * time.Second, Rate: 10 << 20,
+	}
+	scenario.Nodes = []Placement{relay("relay", scenario.voterAddresses()...), replica("replica", "relay")}
+	_, err := play(t, scenario, func(w *world) {
+		g := w.top.(*realGroup)
+		g.checkService()
+		w.awaitCurrent(w.nodes...)
+		leader := slices.Index(g.voters, g.leader())
+		do(g, slices.Concat(g.voters[leader:], g.voters[:leader]))
+		w.heal()
+		g.checkService()
+	})
+	require.NoError(t, err)
+}
+
+// The disks that are quickest to have the write are the ones that are destroyed.
+func TestAConfirmedWriteOutlivesAPowerCutAndTheLossOfAMinority(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		for _, c := range []struct {
+			name               string
+			firstQuick, writer int
+		}{
+			{"a quick leader writes", 0, 0}, {"a slow leader writes", 1, 0},
+			{"a slow voter writes to a quick leader", 0, count - 1}, {"a quick voter writes to a slow leader", 1, 1},
+		} {
+			t.Run(fmt.Sprint(count, " voters, ", c.name), func(t *testing.T) {
+				withRealVoters(t, count, func(g *realGroup, voters []*realVoter) {
+					quick := voters[c.firstQuick:][:count/2]
+					for i, v := range voters {
+						if !slices.Contains(quick, v) {
+							v.slowDisk(time.Duration(count-i)*200*time.Millisecond, 0)
+						}
+					}
+					g.cutPowerAtConfirmation(voters, quick)
+					g.confirm(voters[c.writer].process.create())
+				})
+			})
+		}
+	}
+}
+
+// A voter that applied what a majority has, whatever its own log has, would come back here with its store ahead of that log.
+func TestPowerIsLostWhileOneRaftLogIsSecondsBehind(t *testing.T) {
+	for slow, whose := range []string{"the leader's", "another's"} {
+		for _, victims := range []string{"it alone", "all"} {
+			t.Run(whose+", and it hits "+victims, func(t *testing.T) {
+				withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+					voters[slow].slowDisk(slowestSync, 0)
+					g.writeFor(voterSyncInterval*3/2, voters...)
+					if victims != "all" {
+						voters = voters[slow:][:1]
+					}
+					g.cutPower(voters, nil)
+				})
+			})
+		}
+	}
+}
+
+// writeFor begins 20 writes a second, at the voters in turn.
+func (g *realGroup) writeFor(d time.Duration, voters ...*realVoter) (writes []*write) {
+	for end := g.w.now + d; g.w.now < end; g.w.runFor(50 * time.Millisecond) {
+		writes = append(writes, voters[len(writes)%len(voters)].process.create())
+	}
+	return writes
+}
+
+// slowestWrite waits for the writes, all of which must land.
+func (g *realGroup) slowestWrite(writes []*write) (slowest time.Duration) {
+	g.confirm(writes...)
+	for _, wr := range writes {
+		slowest = max(slowest, wr.took)
+	}
+	return slowest
+}
+
+const promptWrite = 100 * time.Millisecond
+
+func TestASlowVoterThatDoesNotLeadDelaysNoWriteAtTheOthers(t *testing.T) {
+	for name, trouble := range map[string]func(*realVoter){
+		"slow disk": func(v *realVoter) { v.slowDisk(3*time.Second, 3*time.Second) },
+		"starved":   func(v *realVoter) { v.w.starvation("", v, longestStarving).begin() },
+		"cut off": func(v *realVoter) {
+			for _, l := range v.g.wiresOf(v) {
+				l.cut()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var slowest time.Duration
+			withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+				trouble(voters[2])
+				slowest = g.slowestWrite(g.writeFor(10*time.Second, voters[:2]...))
+			})
+			require.Less(t, slowest, promptWrite)
+		})
+	}
+}
+
+func TestASlowDiskAtTheLeaderDelaysNoWrite(t *testing.T) {
+	var slowest time.Duration
+	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+		voters[0].slowDisk(500*time.Millisecond, 500*time.Millisecond)
+		slowest = g.slowestWrite(g.writeFor(10*time.Second, voters...))
+	})
+	knownbug.Open(t, "voter-lags-in-storm-at-size", "the write is late", func(t require.TestingT) {
+		require.Less(t, slowest, promptWrite, "the write is late")
+	})
+}
+
+// The relay has had no word of the power loss, so it still asks that voter first.
+func TestAnEmptyVoterPassesOnTheReadsOfFollowers(t *testing.T) {
+	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+		w := g.w
+		relay, replica := w.nodes[0], w.nodes[1]
+		relay.keep(only())
+		replica.keep(only())
+		w.runFor(5 * time.Second)
+		g.confirm(voters[0].process.create())
+		w.awaitCurrent(w.nodes...)
+		for _, n := range w.nodes {
+			n.process.collect(true)
+			n.spoilCache(remove)
+		}
+		parent := voters[slices.IndexFunc(voters, func(v *realVoter) bool { return v.name == hostOf(relay.process.followed()) })]
+		parent.wipe()
+		parent.start()
+		w.checkReads(replica)
+	})
+}
