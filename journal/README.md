@@ -204,6 +204,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [sql-checked-from-outside](sql-checked-from-outside.md): other spellings of each mended fault
 - [newcomers-read](newcomers-read.md): faults at the edges, found by reading the tree and following the docs
 - [upgrading-a-loaded-cluster](upgrading-a-loaded-cluster.md): the order of an upgrade, and what happens in another
+- [simulating-the-real-primaries](simulating-the-real-primaries.md): their tests in simulated time, real voters in the simulator, and why the stand-in stays
 - [one-verdict-for-one-commit](one-verdict-for-one-commit.md): a runtime in which a simulated test repeats step for step
 - [porting-the-core](porting-the-core.md): bringing the unreleased speed work onto the mended tree, and the hazards that no conflict showed
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict

@@ -46,7 +46,6 @@ These come from independent, model-run tests of the fixes.
 - In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.
 - After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
-- A relay whose packets to the voters are dropped sends them about 14 a second for good, for its [standbys](standbys.md). 62e3f35c fell nearly silent.
 - A branch's summarizer wakes for every branch's commits, so 1,500 idle transactions on as many branches nearly tripled the CPU of a small commit. One goroutine for all branches would not.
 - Merges of one pair of busy branches through three voters stall for 2 to 6 s, near whole seconds, with and without [the gate](one-merge-at-a-time.md). `sourcePatience` is suspected, and was not traced.
 - The search for a backfill costs rows times dropped times kept columns: 7 to 8 s for 1,000 rows, with 100 of 300 columns dropped.
@@ -56,3 +55,17 @@ These come from independent, model-run tests of the fixes.
 - A `COMMIT` still walks the commits to its own tables if it or they changed over 4,096 rows, beyond about 100,000 other keys, or from before its first lock by a secondary index. See [the summaries](rows-that-were-changed-back.md#summaries).
 - Unlike MySQL 9.6, and not traced: a `SET` takes `',a'` in strict mode; `''` for a `TIME` is refused; an emoji for utf8mb3 is an error under `IGNORE` too; `'1.5x'` for an `INT` is error 1366 and not 1265; one upsert counted a changed row fewer, with equal rows.
 - The global lock of `mysqldump` and `mariadb-dump` has no workers, so it could cover nobody. That would spare an application of the same user, but goes by the program's name.
+- The newest commits by date still cost a walk over those of Dolt and of earlier releases, and blame is linear in the commits. See [long histories](long-histories.md).
+- A follower's first generated key of a table reads the head of every branch, one by one where it reads through. The voter could do that for it.
+- `wal.Log.startSegment` holds its lock across two syncs, and the leader's watch of its room waits for that.
+
+## Leads for speed
+
+- A relay's CPU for a changeset is about 4 ms against a target of 2, and its profile is flat. Only storing scripts as records, with leaves made when read, would halve it. See [a follower does less](a-follower-does-less.md).
+- [Sending a transaction's leaves before `COMMIT`](trees-built-ahead.md#sending-ahead) would gain at most 9 ms for an edit of 1,750 rows, by computation.
+- [The sketchers could write each index's batch](trees-built-ahead.md#the-statements): statements are 12 of such an edit's 29 ms.
+- [The store's deltas could be made after the entry has been sent](the-editor-keeps-its-edits.md#what-it-gained), for about 1 ms of a big edit.
+- Shipments do not race while [a short cut is in doubt](a-short-cut-in-doubt.md#what-is-left).
+- A scan could go a leaf at a time: a count by tag costs 0.8 of PostGIS's, against a target of 0.5. `GROUP BY`, `LIKE` on a tag and sums of `DECIMAL` are not handed to the table.
+- Only the quick path keeps a prepared statement's plan, since the planner's depends on the values. Lists of over 4,096 keys are planned in full, at about 10 µs a key.
+- 81774e5b also made Dolt's requests take turns with other work, and had a simulated globe. Neither was ported.

@@ -1302,22 +1302,30 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`--ours` leaves out the other side's new rows across a moved or replaced column](winner-drops-new-row.md) |
 | 2 | fixed | [A client that insists on compression hangs](compression-request-hangs-client.md) |
 | 2 | fixed | [The global read lock is not taken under table locks, and misses a table called dual](global-lock-not-taken-under-table-locks.md) |
+| 2 | fixed | [With a bound of its own, a transaction at a follower misses confirmed rows](own-bound-makes-followers-transaction-stale.md) |
 | 2 | fixed | [A big write that races others on its branch stops every follower](references-after-signposts-stop-followers.md) |
 | 2 | fixed | [A spoilt bundle in a relay's log stops a follower that keeps only some refs](spoilt-bundle-stops-follower.md) |
 | 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
 | 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |
+| 3 | fixed | [Asking for one table's columns reads every schema](catalog-lookup-reads-every-table.md) |
 | 3 | fixed | [In a long write, a `CASE` over keys tries each branch again](cloned-case-tries-each-branch.md) |
 | 3 | fixed | [A long transaction fails with "chunk is missing" after a reset and a collection](commit-needs-collected-commit.md) |
+| 3 | fixed | [A primary that has just lost its disk tells followers that chunks are gone](empty-voter-says-chunks-are-gone.md) |
+| 3 | fixed | [A follower's write is refused for one voter's trouble](followers-write-is-refused-for-one-voters-trouble.md) |
 | 3 | open | [A full collection keeps the bytes of deleted data](full-collection-keeps-deleted-text.md) |
 | 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
 | 3 | fixed | [A relay that measures the voters under load does without a short cut for 20 minutes](load-costs-the-short-cut.md) |
 | 3 | open | [A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts](many-given-up-values-clash.md) |
+| 3 | fixed | [A sort computes its key at each comparison](nearest-rows-measure-again.md) |
 | 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
 | 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
-| 3 | open | [A node's pause from a path can outlast the trouble by a minute](pause-outlasts-its-trouble.md) |
+| 3 | fixed | [A node's pause from a path can outlast the trouble by a minute](pause-outlasts-its-trouble.md) |
 | 3 | fixed | [A pool keeps its connections to a stale replica](pool-stays-on-stale-replica.md) |
+| 3 | fixed | [A transaction under READ COMMITTED reads through a view that it has released](read-committed-reads-through-a-released-view.md) |
 | 3 | fixed | [A node's second address gets no datagrams](second-address-gets-no-datagrams.md) |
 | 3 | fixed | [A spatial index is listed as BTREE](spatial-index-is-listed-as-btree.md) |
+| 3 | fixed | [A join on a spatial relation ignores the index](spatial-join-ignores-index.md) |
 | 3 | fixed | [A relay whose dials to the voters are dropped holds hundreds of sockets](standbys-pile-up-sockets.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
+| 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |

@@ -12,6 +12,7 @@ No query could read the text any more, but it was still in every node's packs, i
 takes whole packs. The Raft log is cut by its own rule, which a collection does not touch. So an erasure cannot be finished on request.
 
 **Fix.** None yet. It needs a pass that rewrites every pack with any garbage and cuts the Raft log. Doing so in every full pass would copy
-nearly the whole store to free a few bytes, and end the sharing of files with seeds, so it has to be asked for.
+nearly the whole store to free a few bytes, and end the sharing of files with seeds, so it has to be asked for. By reading, that pass must move every pack with any garbage (`choosePacks`),
+write the first segment of the log again without what was pruned, and compact the Raft log, roll it twice and zero its spare segment, which is reused unwiped.
 
 **Test.** `TestAFullPassErasesWhatWasDeleted` in `internal/store` has the expected failure. It covers the packs, and not the Raft log.
