@@ -7,8 +7,8 @@ ran again with the turn of its source, and then of its branch, so [throughput fe
 
 | Design | Promise | Commit |
 |---|---|---|
-| After a loss, take the source's turn and merge only what it has gained | kept: the source as of the merge's entry | "Merge only what the source has gained since a lost try" |
-| **Take the source as it was read** | all that was confirmed on the source before the merge began | "Let a merge take its source as it read it" |
+| After a loss, take the source's turn and merge only what it has gained | kept: the source as of the merge's entry | a5c07b80 |
+| **Take the source as it was read** | all that was confirmed on the source before the merge began | 35eec74d |
 
 Three voters, a relay and a replica shared an idle machine of 32 cores, on loopback. Cells have the median and the p99 in ms of
 three alternating runs of 6 s, at 350 changesets a second.
@@ -41,6 +41,9 @@ reaches what it read, and names that head. The guard also keeps the merged commi
 Merges of one pair of busy branches through three voters stalled for 2 to 6 s. A merge that had lost to its source kept that turn while it
 waited in its branch's queue. Another, on its last try, took both turns in the order of their names. Each then had what the other waited
 for, until a timer let go after a second. The timer is gone: a merge that holds any turn takes the others in order, and stays out of the queue.
+
+In the workload of `TestMergesThroughAllVotersHaveAllThatWasConfirmed`, 21 of 120 merges took 1.0 to 3.0 s, each within 135 ms of a whole second.
+Afterwards the slowest of 360 took 57 ms. Their median rose from 10 to 24 ms.
 
 ## What it costs
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -317,4 +318,65 @@ func TestAMergeWhoseSourceHasMovedStillBuildsOnACommitUnderWay(t *testing.T) {
 	c.must("CALL dolt_merge('side')")
 	(<-waits)()
 	c.expect("SELECT * FROM t", "1,11; 2,21; 3,30")
+}
+
+func TestAMergeBuildsOnACommitThatGivesATableItsFirstRows(t *testing.T) {
+	node := newNode(t)
+	watcher := &queueWatcher{Sequencer: node.Sequencer()}
+	server := serve(t, Options{Node: sequencedNode{node, watcher}})
+	c := server.withTable()
+	c.must("CREATE TABLE u (id INT PRIMARY KEY)", "CALL dolt_branch('side')", "INSERT INTO `db/side`.u VALUES (1)",
+		"UPDATE t SET v = 21 WHERE id = 2")
+	wait := keepUnderWay(node, server.connect("db"), "INSERT INTO u VALUES (2)", &watcher.chained, nil)
+	c.must("CALL dolt_merge('side')")
+	wait()
+	c.expect("SELECT * FROM u", "1; 2")
+}
+
+// Big drafts and merges move onto commits under way before their turns, and every fifth commit then fails.
+func TestBigDraftsTakeNothingFromCommitsThatFail(t *testing.T) {
+	const writers, rounds, rows = 6, 4, 150
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	c := server.withTable()
+	c.must("CREATE TABLE big (id INT PRIMARY KEY, batch INT, pad VARCHAR(1000), KEY (batch))", "INSERT INTO big VALUES (-1, -1, '')")
+	var submitted atomic.Int32
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+		if time.Sleep(time.Millisecond); len(p.Updates) == 1 && p.Updates[0].Name == "refs/heads/main" && submitted.Add(1)%5 == 0 {
+			return repo.ErrUnavailable
+		}
+		return nil
+	}})
+	var landed [writers * rounds]bool
+	var clients sync.WaitGroup
+	for i := range writers {
+		writer := server.connect("db")
+		clients.Go(func() {
+			for batch := i; batch < len(landed); batch += writers {
+				values := make([]string, rows)
+				for row := range values {
+					values[row] = fmt.Sprintf("(%d, %d, REPEAT('x', 1000))", row*len(landed)+batch, batch)
+				}
+				insert := "INSERT INTO big VALUES " + strings.Join(values, ",")
+				if i%2 == 0 {
+					landed[batch] = writer.ask(insert) == ""
+					continue
+				}
+				side := fmt.Sprint("side", i)
+				assert.NotRegexp(t, "^error", writer.ask("CALL dolt_branch('-f', ?, 'main')", side))
+				assert.Empty(t, writer.ask(strings.Replace(insert, "big", "`db/"+side+"`.big", 1)))
+				landed[batch] = !strings.HasPrefix(writer.ask("CALL dolt_merge(?)", side), "error")
+			}
+		})
+	}
+	clients.Wait()
+	want := []string{"-1,1"}
+	for batch, has := range landed {
+		if has {
+			want = append(want, fmt.Sprint(batch, ",", rows))
+		}
+	}
+	for _, index := range []string{"PRIMARY", "batch"} {
+		c.expect("SELECT batch, COUNT(*) FROM big FORCE INDEX ("+index+") WHERE batch > -2 GROUP BY batch ORDER BY batch", strings.Join(want, "; "))
+	}
 }

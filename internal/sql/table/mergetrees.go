@@ -25,7 +25,7 @@ type joinedTrees map[[3]*contents]*contents
 // joinAhead joins the trees of several tables side by side. Each is still merged in its turn, where it meets any error.
 func (m *merger) joinAhead(ctx *sql.Context, names []string) joinedTrees {
 	var contested []*rowMerger
-	for i := 0; i < len(names) && len(names) > 1 && m.mode == MergeBranches; i++ {
+	for i := 0; i < len(names) && len(names) > 1; i++ {
 		t, err := m.trioNamed(ctx, names[i])
 		if err == nil && m.isPlain(t.name, t.base, t.ours, t.theirs) && !sameContents(t.base, t.ours) {
 			contested = append(contested, &rowMerger{trio: t})

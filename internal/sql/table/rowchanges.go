@@ -17,6 +17,16 @@ type versions struct{ from, to chunk.Addr }
 // fewDifferences are merged without asking whether the other side has fewer.
 const fewDifferences = 16
 
+// AreFew reports whether they are all listed. A replay then costs the same however much the other side has changed.
+func (listed RowChanges) AreFew() bool {
+	for _, few := range listed {
+		if few == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // ListRowChanges compares two root values.
 func ListRowChanges(ctx context.Context, store Store, base, changed chunk.Addr) (RowChanges, error) {
 	before, err := Open(ctx, store, base)

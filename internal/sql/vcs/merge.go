@@ -36,7 +36,7 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 		if err != nil {
 			return err
 		}
-		if err := gate.enter(ctx, t, ours.Source, theirs.Source); err != nil {
+		if theirs.Commit, err = gate.enter(ctx, t, ours, theirs); err != nil {
 			return err
 		}
 		if options.Message == "" {

@@ -80,13 +80,18 @@ func (m merging) mergesAlike(ctx context.Context, ours, later, theirs *commit.Co
 	if leads, err := commit.IsAncestor(ctx, m.source(), ours, later); !leads {
 		return false, err
 	}
-	if traces, err := m.tracesSince(ctx, ours, later); err != nil || !traces.IsRoutine() {
-		return false, err
-	}
 	before, err := commit.MergeBases(ctx, m.source(), ours, theirs)
 	if err != nil {
 		return false, err
 	}
 	after, err := commit.MergeBases(ctx, m.source(), later, theirs)
-	return slices.EqualFunc(before, after, func(a, b *commit.Commit) bool { return a.Addr == b.Addr }), err
+	if err != nil || !slices.EqualFunc(before, after, func(a, b *commit.Commit) bool { return a.Addr == b.Addr }) {
+		return false, err
+	}
+	if traces, err := m.tracesSince(ctx, ours, later); err != nil || traces.IsRoutine() {
+		return err == nil, err
+	}
+	// That a table got its first rows, or was reverted, matters only on a side that has reshaped one.
+	traces, err := m.tracesSince(ctx, before[0], later)
+	return err == nil && len(before) == 1 && !traces.Reshape(), err
 }

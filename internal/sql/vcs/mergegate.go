@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -19,11 +20,30 @@ var errReadAgain = errors.New("the change has waited for another")
 type mergeGate struct {
 	queue  *queue
 	isPast bool
+	// first is the commit that the merge would have taken had it not waited. It is nil unless it has.
+	first *commit.Commit
 }
 
-// enter waits for the merges that came earlier, and fails with errReadAgain if there were any. It does so only once. A
+// enter gives the commit to merge, unless it fails as wait does. The merge ahead has mostly brought all that this one first
+// read, and then there is nothing to do. So one merge serves all that were waiting when it began.
+func (g *mergeGate) enter(ctx context.Context, t *Tx, ours, theirs Revision) (*commit.Commit, error) {
+	if err := g.wait(ctx, t, ours.Source, theirs.Source); err != nil {
+		g.first = theirs.Commit
+		return nil, err
+	} else if g.first == nil {
+		return theirs.Commit, nil
+	}
+	for _, head := range []*commit.Commit{ours.Commit, theirs.Commit} {
+		if has, err := commit.IsAncestor(ctx, t.History(), g.first, head); !has {
+			return theirs.Commit, err
+		}
+	}
+	return g.first, nil
+}
+
+// wait waits for the merges that came earlier, and fails with errReadAgain if there were any. It does so only once. A
 // transaction with a turn does not wait, since the merge ahead may need that.
-func (g *mergeGate) enter(ctx context.Context, t *Tx, into, from reflog.LiveRef) error {
+func (g *mergeGate) wait(ctx context.Context, t *Tx, into, from reflog.LiveRef) error {
 	if g.queue != nil || !from.Exists() || len(t.turns) > 0 {
 		return nil
 	}

@@ -71,6 +71,10 @@ func (r *gateRig) must(work func(*sql.Context, *Tx) error) {
 
 func (r *gateRig) fork(name string) {
 	r.must(func(ctx *sql.Context, tx *Tx) error { return tx.CreateBranch(ctx, mainBranch, name, "main", false) })
+	r.commitEmpty(name)
+}
+
+func (r *gateRig) commitEmpty(name string) {
 	r.must(func(ctx *sql.Context, tx *Tx) error {
 		branch, err := tx.Open(ctx, Name{Database: "db", Revision: name})
 		if err == nil {
@@ -143,5 +147,23 @@ func TestAMergeThatHasWaitedLeavesABranchThatWasMadeAgainAlone(t *testing.T) {
 		r.fate <- nil
 		var conflict *reflog.ConflictError
 		require.ErrorAs(r, (<-second).err, &conflict)
+	})
+}
+
+func TestOneMergeServesAllThatWereWaiting(t *testing.T) {
+	withMergeUnderWay(t, func(r *gateRig) {
+		r.commitEmpty("side")
+		second, third := r.merge(r.Context(), "side", "topic"), r.merge(r.Context(), "side", "topic")
+		var moved atomic.Bool
+		r.node.(*repotest.Node).SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+			if !moved.Swap(true) {
+				r.commitEmpty("side")
+			}
+			return nil
+		}})
+		r.fate <- nil
+		earlier := <-second
+		require.True(r, earlier.Moved)
+		require.Equal(r, mergeEnd{Outcome: Outcome{Head: earlier.Head}}, <-third)
 	})
 }

@@ -45,8 +45,10 @@ type queue struct {
 	ref     reflog.Ref
 	members atomic.Int32 // changed only under queues.mu
 	turn    chan struct{}
-	// last and recent belong to whoever has the turn. recent are the commits that this voter may not have applied yet.
-	last   *queuedCommit
+	// approaching has a token for each big draft that may take the turn next.
+	approaching chan struct{}
+	// last is set, and recent is used, only in the turn. recent are the commits that this voter may not have applied yet.
+	last   atomic.Pointer[queuedCommit]
 	recent []*queuedCommit
 	loans  loans
 }
@@ -74,7 +76,7 @@ func (qs *queues) join(ref reflog.Ref) *queue {
 		if qs.active == nil {
 			qs.active = make(map[reflog.Ref]*queue)
 		}
-		q = &queue{ref: ref, turn: make(chan struct{}, 1)}
+		q = &queue{ref: ref, turn: make(chan struct{}, 1), approaching: make(chan struct{}, maxApproaching)}
 		qs.active[ref] = q
 	}
 	q.members.Add(1)
@@ -117,10 +119,10 @@ func (q *queue) pass() {
 
 // underWay returns the commit that the next one should build on, or nil if that is the branch's head.
 func (q *queue) underWay() *queuedCommit {
-	if q.last == nil || q.last.broken.Load() || parallel.IsClosed(q.last.ended) {
-		q.last = nil
+	if last := q.last.Load(); last != nil && (last.broken.Load() || parallel.IsClosed(last.ended)) {
+		q.last.Store(nil)
 	}
-	return q.last
+	return q.last.Load()
 }
 
 // forgetApplied leaves those of the recent commits that a view may lack.
@@ -147,17 +149,15 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	}
 	q := r.queues.join(d.Ref)
 	defer r.queues.leave(q)
-	if q.members.Load() > 1 && d.unbuilt == nil {
-		// If these fail, the work in the turn does too, and says why.
-		if d.Rivals != nil {
-			_ = r.rivals.listOwnKeys(ctx, &d)
-		}
-		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
-	}
-	if err := q.take(ctx); err != nil {
+	near, err := r.awaitTurn(ctx, q, d)
+	if err != nil {
 		return landing{}, err
 	}
-	return r.useTurn(ctx, turn{q, q.underWay(), q.pass}, d)
+	landed, err := r.useTurn(ctx, turn{q, q.underWay(), q.pass}, near)
+	if near.Base != d.Base && chunk.IsMissing(err) && !errors.Is(err, repo.ErrUnknownOutcome) {
+		err = errOvertaken // no view keeps the commit that it moved to
+	}
+	return landed, err
 }
 
 // turn is a writer's, in a queue of this voter.
@@ -247,8 +247,9 @@ func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error
 	}
 	made.before, made.state = head.Addr, reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
 	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
-	made.locks, q.last, q.recent = d.Locks, made, append(q.recent, made)
+	made.locks, q.recent = d.Locks, append(q.recent, made)
 	r.rivals.note(&d, move{made.before, made.Addr})
+	q.last.Store(made)
 	return made, nil
 }
 

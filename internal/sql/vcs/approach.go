@@ -1,0 +1,82 @@
+package vcs
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// A replay costs what both sides have changed. So a big draft that waits behind many commits has much to do in its turn,
+// which makes the next one wait longer. Instead big drafts wait before the queue. A few at a time move onto its last
+// commit, side by side, and leave for their turns only the commits that come meanwhile.
+// journal/a-short-turn-on-a-busy-trunk.md has the figures.
+
+// maxApproaching is how many big drafts of a branch may be catching up with its queue, or waiting in it.
+const maxApproaching = 3
+
+// awaitTurn takes the turn of a queue that the caller has joined, and returns the draft to use it for. Where its own work
+// fails, that in the turn does too, and says why.
+func (r *Repo) awaitTurn(ctx *sql.Context, q *queue, d draft) (draft, error) {
+	if q.members.Load() == 1 || d.unbuilt != nil {
+		return d, q.take(ctx)
+	}
+	if d.Rivals != nil || d.Merge != nil { // the keys of a merge are for the transactions behind it
+		_ = r.rivals.listOwnKeys(ctx, &d)
+	}
+	// A footprint that may yet grow must be checked from the first Base on, unless there are Rivals.
+	if r.listRows(ctx, &d, nil); d.rows.AreFew() || d.Exposure != nil && d.Rivals == nil {
+		return d, q.take(ctx)
+	}
+	select {
+	case q.approaching <- struct{}{}:
+		defer func() { <-q.approaching }()
+	case <-ctx.Done():
+		return d, ctx.Err()
+	}
+	near, last := d, q.last.Load()
+	if r.approach(ctx, &near, last) != nil {
+		return d, q.take(ctx)
+	}
+	r.listRows(ctx, &near, last)
+	if err := q.take(ctx); err != nil || last != nil && last.broken.Load() {
+		return d, err
+	}
+	return near, nil
+}
+
+func (r *Repo) listRows(ctx *sql.Context, d *draft, under *queuedCommit) {
+	d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunksOver(under)}, d.Base, d.Root)
+}
+
+// chunksOver also reads those of a queued commit, which may be nil.
+func (d *draft) chunksOver(c *queuedCommit) chunk.Getter {
+	if c == nil {
+		return d.chunks
+	}
+	return chunk.Either(c.link, d.chunks)
+}
+
+// approach replays a draft on a queue's last commit, or on the branch's head if that is nil or has ended.
+func (r *Repo) approach(ctx *sql.Context, d *draft, last *queuedCommit) error {
+	isUnderWay := last != nil && !parallel.IsClosed(last.ended)
+	view, err := r.sequencer.Applied(ctx, d.Position)
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	defer func(own chunk.Getter) { d.chunks = own }(d.chunks)
+	d.chunks = chunk.Either(d.chunksOver(last), view)
+	d.meetLocks(view)
+	if err := r.rivals.check(ctx, view, d); err != nil {
+		return err
+	} else if isUnderWay {
+		return r.moveEdits(ctx, d, last.Commit)
+	}
+	head, err := r.headIn(ctx, view, d)
+	if err != nil {
+		return err
+	}
+	return r.moveEdits(ctx, d, head.Commit)
+}

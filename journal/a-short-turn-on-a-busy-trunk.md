@@ -1,0 +1,39 @@
+# A short turn on a busy trunk
+
+**The problem.** Once [merges no longer lost to their sources](merging-a-moving-source.md), the trunk's turn was the limit. Throw-away
+timers around each stage of a commit showed why, in one run of 8 s at 350 changesets a second that fell behind.
+
+| In the trunk's turn | What they showed |
+|---|---|
+| 1.2 s of merges | 66 of 122 were thrown away after their replay, and were made anew. A table had got its first rows in between, which counted as a trace that every merge must see |
+| 1.2 s of checks against rivals | Nobody had listed the keys of a merge, so the next transaction compared its trees, in the turn. After 25 ms that gave up, and held the turn through a round |
+| 1.4 s of replays of big transactions | Each had been built on a head that was 370 ms old by its turn |
+
+## The roofline
+
+The trunk takes 30% of the changesets and all merges: 370 commits a second at 1,000 changesets. So a turn may take 2.7 ms on average.
+That of a few rows takes 0.9 ms, and the others are at their least when only a commit or two came since they were built.
+
+## The changes
+
+| Change | Its own gain |
+|---|---|
+| First rows and reverts overtake a merge only if its side has reshaped a table | 126 of 126 merges kept their replay, in place of 56 of 122. Without it alone, the p99 at 500 a second was 1,586 ms against 937 |
+| A merge lists its keys before a busy queue | The checks took 0.2 ms a turn in place of 1.3, together with the next change. Alone: 1,039 ms against 937, which is noise |
+| **Big drafts wait before the queue, and three at a time catch up with its last commit** | At 700 a second: turns of 5.6 s in place of 7.0, and 435 done a second in place of 392. The median wait for the turn fell from 210 to 31 ms, since small commits pass the big ones |
+| A replay joins the trees of several tables side by side, as a merge does | 1,240 ms against 937, which is noise |
+| One merge serves all that were waiting at its gate | It bounds the gate's backlog: at 1,000 a second, 184 of 390 merges had anything to do. At 500 the one run without it was the *best*, with 384 ms |
+
+Three voters, a relay and a replica shared 32 cores, on loopback. Each figure is of one run of 4 to 8 s, and equal runs near the limit
+differ severalfold in their p99, so only the counts and the times in the turn are firm.
+
+Letting only three transactions build ahead had lost under merges in an earlier trial. Here merges pass the same door, and
+drafts build on the queue's last commit, which need not have landed. If it fails, the draft is taken up as it was before.
+
+## What is left
+
+- **The cores.** The origin took 26 ms of CPU for a changeset on that machine, and 13.5 without merges. With 6 ms on each other node, 32 cores end
+  near 500 a second. A fifth of the origin's is `tree.Merge`, and a tenth the patch.
+- **A merge that does not fit a record.** In overload, merges grow until over 1 MiB of their chunks find no source in the patch. Such a link is shipped
+  after the one before has landed, and those behind it follow one by one. Nine of them took 2.2 s of a run at 700 a second, and none came at 350.
+- **A link is packed after its turn,** and those behind it keep their order. That was 33 ms of their p99 at 350 a second.
