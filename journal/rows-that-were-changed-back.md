@@ -96,8 +96,15 @@ An independent, model-run test on three voters found two faults, which are mende
   in place of 700. A transaction now has them for the first 8 branches that it reads, and for the one that it edits.
   `TestFewOfManyBranchesAreSummarizedButTheEditedOneIs`.
 
-A branch's summarizer still costs about 0.5 µs for each commit to any branch: 1,500 idle transactions on as many branches raised
-a voter's CPU for a commit from about 460 to 1,260 µs. On one branch they share one.
+Each summarizer woke for every commit to any branch: 1,500 idle transactions on as many branches raised a voter's CPU for a
+commit from about 460 to 1,260 µs. Now one goroutine reads the log, and wakes only the summarizers whose branches moved in a window.
+Each first notes the windows that it slept through, as the fewest empty summaries that cover them. One goroutine that also summarized
+would have let a big commit hold up every branch's summaries.
+
+| `BenchmarkCommitBesideIdleTransactions`, µs on one busy core, three alternating runs | None idle | 1,500 idle |
+|---|---|---|
+| Before | 116, 108, 72 | 3,230; 3,280; 2,972 |
+| After | 111, 110, 127 | 131, 118, 148 |
 
 It left two costs of digests open:
 

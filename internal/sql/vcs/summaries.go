@@ -63,9 +63,9 @@ func joinSummaries(parts []summary) (all summary) {
 // summaries has the latest of each level, so the many small ones do not push out the few that reach far back.
 type summaries [summaryLevels]latest[window, summary]
 
-// add takes the summary of a window of the lowest level, and makes those of the windows that end with it.
+// add takes the summary of a window, and makes those of the longer ones that end with it.
 func (ss *summaries) add(w window, s summary) {
-	ss[0].set(w, s)
+	ss[w.level].set(w, s)
 	for w.level+1 < summaryLevels {
 		parent := windowAfter(w.ref, w.level+1, w.start)
 		if parent.end() != w.end() {
@@ -85,9 +85,22 @@ func (ss *summaries) add(w window, s summary) {
 	}
 }
 
+// addStill takes whole windows in which a ref has not moved, and notes the fewest that cover them.
+func (ss *summaries) addStill(ref reflog.Ref, still stretch) {
+	for still.after < still.until {
+		w := windowAfter(ref, summaryLevels-1, still.after)
+		for w.level > 0 && (w.start != still.after || w.end() > still.until) {
+			w = windowAfter(ref, w.level-1, still.after)
+		}
+		none := joinSummaries(nil)
+		none.after, still.after = w.start, w.end()
+		ss.add(w, none)
+	}
+}
+
 // follow reports whether there is a summary of the first whole window after a position.
 func (ss *summaries) follow(ref reflog.Ref, position reflog.Position) bool {
-	_, found := ss[0].get(windowAfter(ref, 0, windowAfter(ref, 0, position).end()))
+	_, found := ss.nextStep(ref, windowAfter(ref, 0, position).end(), func(summary) bool { return true })
 	return found
 }
 

@@ -3,6 +3,7 @@ package vcs
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,9 +24,15 @@ const longTransaction = 50 * time.Millisecond
 const maxSubscriptions = 8
 
 // summarizers has a goroutine for each branch on which a long transaction is open. No commit waits for them.
+// Each sleeps until its own branch has moved: one more goroutine reads the log for all.
 type summarizers struct {
 	mu     sync.Mutex
 	active map[reflog.Ref]*summarizer
+	// stopReader is nil while none is active. The reader has told them of the moves up to read, which ends a window.
+	stopReader func()
+	read       reflog.Position
+	// readers counts those that were stopped, so that one which has yet to end tells nothing.
+	readers int
 }
 
 type summarizer struct {
@@ -33,8 +40,21 @@ type summarizer struct {
 	// members is changed under summarizers.mu. listsWhereabouts stays set once one of them has needed it.
 	members          int
 	listsWhereabouts atomic.Bool
-	stop             context.CancelFunc
-	stopped          chan struct{}
+	stop             func()
+	// due is under summarizers.mu too. It has all moves that the reader has met and the summarizer has not taken.
+	due   stretch
+	moved chan struct{}
+}
+
+// inBackground runs work. stop ends its context, and waits for it.
+func inBackground(work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 // subscription is a transaction's to the summaries of one branch.
@@ -85,14 +105,18 @@ func (ss *summarizers) join(r *rivals, s *subscription, after reflog.Position) {
 	if s.ended {
 		return
 	}
+	first := windowAfter(s.ref, 0, after).start
+	if ss.stopReader == nil {
+		ss.active, ss.read = make(map[reflog.Ref]*summarizer), first
+		reader := ss.readers
+		ss.stopReader = inBackground(func(ctx context.Context) { ss.readLog(ctx, r.repo.progress, first, reader) })
+	}
 	if s.joined = ss.active[s.ref]; s.joined == nil {
-		if ss.active == nil {
-			ss.active = make(map[reflog.Ref]*summarizer)
+		own := &summarizer{ref: s.ref, moved: make(chan struct{}, 1)}
+		own.stop = inBackground(func(ctx context.Context) { own.run(ctx, ss, r, after) })
+		if s.joined, ss.active[s.ref] = own, own; first < ss.read {
+			own.tell(stretch{first, ss.read})
 		}
-		ctx, stop := context.WithCancel(context.Background())
-		s.joined = &summarizer{ref: s.ref, stop: stop, stopped: make(chan struct{})}
-		ss.active[s.ref] = s.joined
-		defer func() { go s.joined.run(ctx, r, after) }()
 	}
 	s.joined.members++
 	if s.needsWhereabouts {
@@ -115,31 +139,88 @@ func (ss *summarizers) leave(s *subscription) {
 	}
 	ss.mu.Lock()
 	s.ended = true
-	last := s.joined != nil && s.joined.members == 1
-	if last {
-		delete(ss.active, s.ref)
-	} else if s.joined != nil {
-		s.joined.members--
+	var stops []func()
+	if s.joined != nil {
+		if s.joined.members--; s.joined.members == 0 {
+			delete(ss.active, s.ref)
+			stops = append(stops, s.joined.stop)
+		}
+		if len(ss.active) == 0 {
+			stops, ss.stopReader = append(stops, ss.stopReader), nil
+			ss.readers++
+		}
 	}
 	ss.mu.Unlock()
-	if last {
-		s.joined.stop()
-		<-s.joined.stopped
+	for _, stop := range stops {
+		stop()
 	}
 }
 
-// run passes over a window that it cannot summarize. A check then meets the same error, and deals with it.
-func (s *summarizer) run(ctx context.Context, r *rivals, after reflog.Position) {
-	defer close(s.stopped)
+// readLog wakes the summarizers whose branches have moved in each window from a position on. It wakes all for a window
+// that it cannot read.
+func (ss *summarizers) readLog(ctx context.Context, progress repo.Progress, from reflog.Position, reader int) {
+	for w := windowAfter(reflog.Ref{}, 0, from); progress.Await(ctx, w.end()) == nil && ctx.Err() == nil; w.start = w.end() {
+		var moved []reflog.Ref
+		whole := stretch{w.start, w.end()}
+		err := parallel.Contain(slog.Default(), func() error {
+			view, err := progress.Applied(ctx, w.end())
+			if err != nil {
+				return err
+			}
+			defer view.Release()
+			return readMoves(view, whole, func(ref reflog.Ref, _ loggedMove) { moved = append(moved, ref) })
+		})
+		ss.mu.Lock()
+		if err != nil {
+			moved = slices.Collect(maps.Keys(ss.active))
+		}
+		if ss.readers == reader {
+			for _, ref := range moved {
+				ss.active[ref].tell(whole)
+			}
+			ss.read = w.end()
+		}
+		ss.mu.Unlock()
+	}
+}
+
+// tell needs summarizers.mu. s may be nil.
+func (s *summarizer) tell(moved stretch) {
+	if s == nil {
+		return
+	}
+	if s.due == (stretch{}) {
+		s.due.after = moved.after
+	}
+	s.due.until = moved.until
+	parallel.Wake(s.moved)
+}
+
+func (s *summarizer) run(ctx context.Context, ss *summarizers, r *rivals, after reflog.Position) {
+	for done := windowAfter(s.ref, 0, after).start; parallel.Await(ctx, s.moved) == nil; {
+		ss.mu.Lock()
+		due := s.due
+		s.due = stretch{}
+		ss.mu.Unlock()
+		if due.until > done {
+			r.summaries.addStill(s.ref, stretch{done, due.after})
+			s.summarizeWindows(ctx, r, stretch{max(after, done, due.after), due.until})
+			done = due.until
+		}
+	}
+}
+
+// summarizeWindows passes over one that it cannot summarize. A check then meets the same error, and deals with it.
+func (s *summarizer) summarizeWindows(ctx context.Context, r *rivals, due stretch) {
 	reading := sql.NewContext(ctx, sql.WithSession(sql.NewBaseSession()))
-	for w := windowAfter(s.ref, 0, after); r.repo.progress.Await(ctx, w.end()) == nil && ctx.Err() == nil; w.start = w.end() {
+	for w := windowAfter(s.ref, 0, due.after); w.end() <= due.until && ctx.Err() == nil; w.start = w.end() {
 		_ = parallel.Contain(slog.Default(), func() error {
 			view, err := r.repo.progress.Applied(ctx, w.end())
 			if err != nil {
 				return err
 			}
 			defer view.Release()
-			made, err := s.summarize(reading, r, view, stretch{max(after, w.start), w.end()})
+			made, err := s.summarize(reading, r, view, stretch{max(due.after, w.start), w.end()})
 			if err == nil {
 				r.summaries.add(w, made)
 			}
