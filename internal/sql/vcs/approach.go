@@ -19,14 +19,7 @@ const maxApproaching = 3
 // awaitTurn takes the turn of a queue that the caller has joined, and returns the draft to use it for. Where its own work
 // fails, that in the turn does too, and says why.
 func (r *Repo) awaitTurn(ctx *sql.Context, q *queue, d draft) (draft, error) {
-	if q.members.Load() == 1 || d.unbuilt != nil {
-		return d, q.take(ctx)
-	}
-	if d.Rivals != nil || d.Merge != nil { // the keys of a merge are for the transactions behind it
-		_ = r.rivals.listOwnKeys(ctx, &d)
-	}
-	// A footprint that may yet grow must be checked from the first Base on, unless there are Rivals.
-	if r.listRows(ctx, &d, nil); d.rows.AreFew() || d.Exposure != nil && d.Rivals == nil {
+	if !r.shouldApproach(ctx, q, &d) {
 		return d, q.take(ctx)
 	}
 	select {
@@ -44,6 +37,31 @@ func (r *Repo) awaitTurn(ctx *sql.Context, q *queue, d draft) (draft, error) {
 		return d, err
 	}
 	return near, nil
+}
+
+// shouldApproach also lists what saves work in a busy queue: the draft's rows for its own turn, and its keys for the
+// transactions behind it.
+func (r *Repo) shouldApproach(ctx *sql.Context, q *queue, d *draft) bool {
+	if d.unbuilt != nil {
+		return !d.unbuilt.AreFew()
+	} else if q.members.Load() == 1 {
+		return false
+	}
+	if d.Rivals != nil || d.Merge != nil {
+		_ = r.rivals.listOwnKeys(ctx, d)
+	}
+	r.listRows(ctx, d, nil)
+	return !d.rows.AreFew() && d.mayApproach() && (d.Merge != nil || len(q.turn)+len(q.approaching) > 0)
+}
+
+// mayApproach leaves out a draft whose footprint may yet grow, and must then be checked from the first Base on.
+func (d *draft) mayApproach() bool { return d.Exposure == nil || d.Rivals != nil }
+
+// buildsLater reports whether a draft would only wait with its trees, and so had better build them as it approaches.
+func (r *Repo) buildsLater(d *draft) bool {
+	q := r.queues.join(d.Ref)
+	defer r.queues.leave(q)
+	return len(q.approaching) == maxApproaching && d.editBytes <= maxQueuedBytes && d.mayApproach()
 }
 
 func (r *Repo) listRows(ctx *sql.Context, d *draft, under *queuedCommit) {

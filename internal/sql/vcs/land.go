@@ -70,6 +70,8 @@ func (t *Tx) buildAhead(ctx *sql.Context, d *draft) error {
 		return nil
 	} else if t.place != nil {
 		return d.build(ctx)
+	} else if t.repo.buildsLater(d) {
+		return nil
 	}
 	_, head, err := t.appliedHead(ctx, d, d.Position)
 	if err != nil {
