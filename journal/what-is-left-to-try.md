@@ -46,8 +46,6 @@ These come from independent, model-run tests of the fixes.
 - In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.
 - After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
-- A branch's summarizer wakes for every branch's commits, so 1,500 idle transactions on as many branches nearly tripled the CPU of a small commit. One goroutine for all branches would not.
-- Merges of one pair of busy branches through three voters stall for 2 to 6 s, near whole seconds, with and without [the gate](one-merge-at-a-time.md). `sourcePatience` is suspected, and was not traced.
 - The search for a backfill costs rows times dropped times kept columns: 7 to 8 s for 1,000 rows, with 100 of 300 columns dropped.
 - In a table without a key, a lone `DROP` beside the other side's edits is refused as a change of the key or a type, which misleads. 62e3f35c does so too.
 - Failed syncs were tried only on ext4 with its journal.
@@ -69,3 +67,5 @@ These come from independent, model-run tests of the fixes.
 - A scan could go a leaf at a time: a count by tag costs 0.8 of PostGIS's, against a target of 0.5. `GROUP BY`, `LIKE` on a tag and sums of `DECIMAL` are not handed to the table.
 - Only the quick path keeps a prepared statement's plan, since the planner's depends on the values. Lists of over 4,096 keys are planned in full, at about 10 µs a key.
 - 81774e5b also made Dolt's requests take turns with other work, and had a simulated globe. Neither was ported.
+- In overload [a merge outgrows a record](a-short-turn-on-a-busy-trunk.md#what-is-left), and the commits behind it then land one by one.
+- The check against rivals gives up after 25 ms of wall time, so on starved cores small transactions hold the turn through a round.
