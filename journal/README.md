@@ -143,6 +143,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [sql-by-stage](sql-by-stage.md): twelve packages and one list of passes
 - [one-rule-of-collations](one-rule-of-collations.md): one pass derives the collation of every text
 - [keys-in-two-orders](keys-in-two-orders.md): trees that releases of Dolt order differently, with nothing to mark it
+- [sealed-tables](sealed-tables.md): a table names the trees that need no check, and who can forge that
+- [a-notebook-of-checks](a-notebook-of-checks.md): what a node has checked outlasts a restart
 - [a-padded-journal](a-padded-journal.md): following newer Dolt, and what else it changed
 - [checking-a-push](checking-a-push.md): refusing values and merges that break a type which Dolt does not heed
 - [other-globes](other-globes.md): where to swap the axes, and an ellipsoid for each system

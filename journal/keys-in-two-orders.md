@@ -40,6 +40,8 @@ Sorting cannot undo what Dolt did after it missed a key. A primary key that it s
 behind, or lost, shows when [the index is compared with the rows](bugs/index-compared-by-count.md).
 A table without a key is exempt. The stores that Dolt 2.3.0 wrote for our tests have leftovers there from `INSERT IGNORE`, and its reads pass over those already.
 
+[Seals](sealed-tables.md) and [a notebook](a-notebook-of-checks.md) have since spared most of these checks.
+
 ## What it costs
 
 Rough figures from a busy machine, for a primary key of 500,000 names in memory, through the engine (`BenchmarkKeysUnderAUnicodeCollation`):

@@ -1,7 +1,7 @@
 # After each start, the first search of an index under a Unicode collation reads all of it
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** the developers, who listed it among the known issues without a test.
 
@@ -9,6 +9,6 @@
 
 **Cause.** Only a look at all keys shows that [no newer Dolt has misplaced one](upgraded-dolt-misplaces-keys.md), and a node forgets what it has checked when it stops.
 
-**Fix.** None is released. [Notes on disk](../unreleased/81774e5b/a-notebook-of-checks.md) would spare all checks but a node's first, which no fix can avoid.
+**Fix.** A table that we write has a [seal](../sealed-tables.md), and needs no check. For any other, [notes on disk](../a-notebook-of-checks.md) spare all checks but a node's first with each release.
 
-**Test.** The expected failure `TestTheFirstSearchAfterAStartReadsLittleOfATreeThatWasChecked`, which counts chunks.
+**Test.** `TestTheFirstSearchAfterAStartReadsLittleOfATreeThatWasChecked` and `TestWhatANodeHasCheckedIsNotReadAgainAfterAStart`, which count chunks.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -54,6 +55,8 @@ type Options struct {
 	Logger         *slog.Logger
 	// Usage may be nil, if no other server of the node counts connections.
 	Usage *access.Usage
+	// Notebook may be nil.
+	Notebook *tree.Notebook
 	// Head, if not nil, gives the node's last entry whether or not it is stale.
 	Head func() reflog.Head
 	// Keeps, if not nil, gives the refs whose data the node holds.
@@ -86,6 +89,7 @@ type Server struct {
 func NewServer(opts Options) *Server {
 	opts.Usage = cmp.Or(opts.Usage, new(access.Usage))
 	s := &Server{opts: opts, mux: http.NewServeMux(), rows: rowfeed.New()}
+	s.rows.Consult(opts.Notebook)
 	s.routes = s.mux
 	s.places.most, s.places.held = opts.MaxConnections, map[net.Conn]struct{}{}
 	s.draining, s.drain = context.WithCancel(context.Background())

@@ -26,6 +26,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/variables"
 	"github.com/sirupsen/logrus"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -64,6 +65,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Usage counts the running statements of users with limits. It may be nil, for an engine that has its own.
 	Usage *access.Usage
+	// Notebook may be nil.
+	Notebook *tree.Notebook
 	// Variables are the global values of system variables, and their first values in each session.
 	Variables map[string]any
 }
@@ -109,7 +112,7 @@ func New(config Config) *Engine {
 	if follower, ok := config.Node.(repo.Uplinked); ok {
 		uplink = follower.Uplink()
 	}
-	return &Engine{
+	e := &Engine{
 		config: config,
 		uplink: uplink,
 		id:     rand.Text(),
@@ -118,6 +121,8 @@ func New(config Config) *Engine {
 			config.TempDir),
 		sessions: make(map[uint32]*Session),
 	}
+	e.repo.Consult(config.Notebook)
+	return e
 }
 
 // Library gives go-mysql-server's engine, for its own test suite. Statements must still go through a Session.

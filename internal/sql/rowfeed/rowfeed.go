@@ -88,6 +88,9 @@ func New() *Feed {
 	return &Feed{cache: table.NewCache(cacheBytes), slots: make(chan struct{}, maxPages)}
 }
 
+// Consult spares pages the checks that the notebook knows of. It must come before the first.
+func (f *Feed) Consult(notebook *tree.Notebook) { f.cache.Nodes().Consult(notebook) }
+
 // Page is the room that one answer has for rows.
 type Page struct {
 	feed     *Feed

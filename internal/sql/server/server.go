@@ -24,6 +24,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine"
@@ -75,6 +76,8 @@ type Options struct {
 	Limits Limits
 	// Usage may be nil, if no other server of the node counts connections.
 	Usage *access.Usage
+	// Notebook may be nil.
+	Notebook *tree.Notebook
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
@@ -159,6 +162,7 @@ func NewServer(options Options) (*Server, error) {
 		CacheBytes:          options.CacheBytes,
 		TempDir:             options.TempDir,
 		Usage:               options.Usage,
+		Notebook:            options.Notebook,
 		Logger:              options.Logger,
 		Variables: map[string]any{
 			"max_allowed_packet": limits.MaxPacket,

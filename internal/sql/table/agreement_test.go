@@ -22,7 +22,7 @@ func (f *fixture) withIndexOf(addr, other chunk.Addr, name string) chunk.Addr {
 	table.maps[table.indexNamed(name)] = donor.maps[donor.indexNamed(name)]
 	s.set("t", table)
 	defer f.forgetTables()
-	return s.flush()
+	return f.unsealed(s.flush())
 }
 
 // forgetTables makes every version one that another node has written. What is known of tree nodes stays.
@@ -82,7 +82,7 @@ func TestOurWritesDoNotHideThatAnIndexDisagrees(t *testing.T) {
 func TestAnIndexIsComparedOnlyWhereItHasChanged(t *testing.T) {
 	f := newFixture(t)
 	base := f.withNames("PRIMARY KEY (id), KEY (name)", "utf8mb4_0900_ai_ci", numberedNames(40_000))
-	next := f.commit(base, "UPDATE t SET name = 'new' WHERE id = 7")
+	base, next := f.unsealed(base), f.unsealed(f.commit(base, "UPDATE t SET name = 'new' WHERE id = 7"))
 	counted := &countedChunks{ReadWriter: f.chunks}
 	f.store.Chunks = counted
 	f.restart() // with a cache that is smaller than the trees

@@ -40,7 +40,8 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 			return sameEntries(table.layout, old, next.layout, index)
 		})
 		var entries edits.Map
-		if same >= 0 {
+		// An index that comes into doubt has never been compared with the rows, and would be sealed with its next edit.
+		if same >= 0 && (table.layout.MayDisagree(table.layout.Indexes[same]) || !next.layout.MayDisagree(index)) {
 			entries, err = t.keepIndex(ctx, table.maps[1+same], next.layout, index)
 		} else {
 			entries, err = t.buildIndex(ctx, next, index)

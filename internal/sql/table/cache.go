@@ -148,5 +148,6 @@ func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Ad
 		}
 		table.maps = append(table.maps, edits.FromAddr(root, agreementOf(l, index, rows.Root)))
 	}
+	table.heed(message.Seal)
 	return table, nil
 }

@@ -17,6 +17,7 @@ type contents struct {
 	addr         chunk.Addr
 	storedSize   int
 	storedSchema chunk.Addr
+	storedSeal   serial.Seal
 	artifacts    chunk.Addr
 
 	layout *layout.Layout
@@ -91,14 +92,16 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 		if c.maps[1+i].AwaitsAudit() { // or else it agreed with the rows, and our writes keep it so
 			audit = agreementOf(c.layout, index, rows.Root)
 		}
-		c.maps[1+i] = edits.FromAddr(roots[index.Name], audit)
+		c.maps[1+i] = c.maps[1+i].StoredAt(roots[index.Name], audit)
 	}
 	indexes, err := storage.Source.Empty(tree.Addresses()).SetAddrs(ctx, storage.Out, roots)
 	if err != nil {
 		return nil, err
 	}
+	c.storedSeal = c.seal()
 	message := serial.Table{
 		Schema: c.layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.artifacts,
+		Seal: c.storedSeal,
 	}
 	if c.autoIncrement > 1 {
 		message.AutoIncrement = c.autoIncrement

@@ -33,7 +33,7 @@ type Change struct {
 // limits, which are for the leading columns of the key, and then reads nothing of them.
 func (d *Diff) Changes(ctx *sql.Context, limits []KeyLimits) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
-		if d.From.Addr == d.To.Addr {
+		if sameContents(d.From.contents, d.To.contents) {
 			return
 		}
 		narrowed := *d

@@ -46,7 +46,7 @@ func (d rangeDigest) ofTable(ctx context.Context, source tree.Source, addr chunk
 		return addr, err
 	}
 	message, err := serial.DecodeTable(data)
-	if err != nil || message.Schema != d.layout.Addr || d.layout.Primary.MayBeMisordered() {
+	if err != nil || message.Schema != d.layout.Addr || d.layout.Primary.MayBeMisordered() && !message.Seal.Has(0) {
 		return addr, err
 	}
 	rows, err := source.Embedded(d.layout.Primary.TreeLayout(nil), message.Rows)

@@ -147,7 +147,7 @@ func suspectAny(ctx *sql.Context, store Store, step Step, names []string, table 
 
 func suspect(ctx *sql.Context, store Store, step Step, former, name string) (s suspicion, _ error) {
 	d, err := DiffTable(ctx, store, step.From, step.To, former, name)
-	if err != nil || d.From.Addr == d.To.Addr || d.From.Entries == 0 || d.To.Entries == 0 || !d.hasSameKey() {
+	if err != nil || sameContents(d.From.contents, d.To.contents) || d.From.Entries == 0 || d.To.Entries == 0 || !d.hasSameKey() {
 		return s, err
 	}
 	from, to := d.From.Layout, d.To.Layout

@@ -30,7 +30,7 @@ func (f *fixture) alteredByDolt(addr chunk.Addr) chunk.Addr {
 	table.layout = &changed
 	s.set("t", table)
 	defer f.restart()
-	return s.flush()
+	return f.unsealed(s.flush())
 }
 
 func TestAnIndexEndsWithThePrimaryKeyWhateverItsSchemaLists(t *testing.T) {

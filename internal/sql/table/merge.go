@@ -348,7 +348,7 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 }
 
 func sameContents(a, b *contents) bool {
-	return a == b || a != nil && b != nil && a.addr == b.addr && !a.addr.IsZero()
+	return a == b || a != nil && b != nil && !a.addr.IsZero() && !b.addr.IsZero() && (a.addr == b.addr || differOnlyInSeal(a, b))
 }
 
 // isRespelt reports whether a table differs from an earlier version only in how its schema is stored, as one of an

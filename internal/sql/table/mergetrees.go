@@ -88,7 +88,7 @@ func (r *rowMerger) joinTrees(ctx context.Context) (*contents, error) {
 	merged := r.ours.copy()
 	merged.count = trees[0].Count()
 	for i, t := range trees {
-		merged.maps[i] = edits.FromRoot(t.Root)
+		merged.maps[i] = edits.FromRoot(t.Root).AsSound(merged.index(i)) // edits.Merge has checked all three versions
 	}
 	return merged, nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -251,7 +250,7 @@ func TestOnlyATreeUnderAUnicodeCollationIsReadWholeAndOnlyOnce(t *testing.T) {
 	for collation, isChecked := range map[string]bool{"utf8mb4_0900_ai_ci": true, "utf8mb4_general_ci": false, "utf8mb4_0900_bin": false} {
 		f := newFixture(t)
 		names := persianNames(rand.New(rand.NewPCG(1, 1)), 40_000, 1<<30)
-		base := f.withNames("PRIMARY KEY (name), KEY (n)", collation, names)
+		base := f.unsealed(f.withNames("PRIMARY KEY (name), KEY (n)", collation, names))
 		counted := &countedChunks{ReadWriter: f.chunks}
 		f.store.Chunks, f.store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
 		f.restart() // with a cache that is smaller than the trees
@@ -278,9 +277,7 @@ func TestTheFirstSearchAfterAStartReadsLittleOfATreeThatWasChecked(t *testing.T)
 		counted.gets.Store(0)
 		require.Equal(t, "7", f.open(base).ask("SELECT id FROM t WHERE name = '"+names[7]+"'"))
 	}
-	knownbug.Open(t, "first-search-reads-whole-index", "is read again", func(t require.TestingT) {
-		require.Less(t, counted.gets.Load(), int64(30), "the tree is read again")
-	})
+	require.Less(t, counted.gets.Load(), int64(30), "the tree is read again")
 }
 
 // A search passes over the odd keys only of those collations that it takes to order texts otherwise than keys.
@@ -307,7 +304,7 @@ func BenchmarkKeysUnderAUnicodeCollation(b *testing.B) {
 			every = 2 * count
 		}
 		names := persianNames(rand.New(rand.NewPCG(1, 1)), count, every)
-		head := f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1])
+		head := f.unsealed(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1]))
 		if keys == "newer" {
 			head = f.reordered(head, func(int) bool { return false })
 		}
@@ -364,7 +361,7 @@ func (f *fixture) rearranged(addr chunk.Addr, position int, change func([]tree.E
 	table.maps[position] = edits.FromRoot(theirs.Root)
 	s.set("t", table)
 	defer f.restart()
-	return s.flush()
+	return f.unsealed(s.flush())
 }
 
 // numberedNames rise with their ids.

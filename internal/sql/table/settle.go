@@ -91,6 +91,9 @@ func (r *Root) storeChanged(ctx context.Context) (map[string]chunk.Addr, error) 
 			continue
 		}
 		stored, err := table.store(ctx, &r.storage)
+		if err == nil {
+			stored, err = r.unlessOnlySealed(ctx, names[i], stored)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -218,6 +218,8 @@ func changedContents(ctx context.Context, store Store, from, to chunk.Addr) (was
 		later, laterErr := after.get(ctx, name)
 		if err := errors.Join(slices.DeleteFunc([]error{oldErr, laterErr}, isBadDefinition)...); err != nil {
 			return nil, nil, err
+		} else if sameContents(old, later) {
+			continue
 		}
 		if old != nil {
 			was[name] = old

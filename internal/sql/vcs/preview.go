@@ -38,6 +38,7 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 		Cache: table.NewCache(previewCacheBytes), Chunks: room, Files: t.files,
 		Writable: func() (chunk.ReadWriter, error) { return room, nil },
 	}}
+	m.store.Cache.Nodes().Consult(t.repo.nodes.Notebook())
 	bases, err := commit.MergeBases(ctx, m.source(), into.Commit, from.Commit)
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package serial
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -44,7 +43,6 @@ const (
 	datedSize    = 8 + landmarkSize
 )
 
-// landmark is the first thing to be built, and so the last in the message.
 func (b builder) landmark(l Landmark, mark Mark, latest time.Time) {
 	data, tag := make([]byte, 0, datedSize), landmarkTag
 	switch {
@@ -56,24 +54,13 @@ func (b builder) landmark(l Landmark, mark Mark, latest time.Time) {
 		data, tag = binary.LittleEndian.AppendUint64(data, uint64(latest.UnixMilli())), datedTag
 	}
 	data = binary.LittleEndian.AppendUint64(data, l.Height)
-	data = append(append(data, l.Addr[:]...), tag...)
-	b.Prep(1, len(data))
-	for _, value := range slices.Backward(data) {
-		b.PlaceByte(value)
-	}
+	b.trailer(append(append(data, l.Addr[:]...), tag...))
 }
 
 // landmark reads what follows the address in a slot.
 func (r *reader) landmark(o object, slot int) (l Landmark, mark Mark, latest time.Time) {
-	pos, present := o.field(slot)
-	if !present {
-		return l, Unmarked, latest
-	}
-	size := len(r.buf) - (r.follow(pos) + 4 + chunk.AddrSize)
-	if size != landmarkSize && size != datedSize {
-		return l, Unmarked, latest
-	}
-	data := r.span(len(r.buf)-size, size)
+	data := r.trailer(o, slot)
+	size := len(data)
 	switch {
 	case size == landmarkSize && bytes.HasSuffix(data, []byte(mergeTag)):
 		return l, OwnMerge, latest

@@ -62,6 +62,7 @@ type Table struct {
 	AutoIncrement uint64
 	// Artifacts is the root of a merge's conflicts and violations, or zero.
 	Artifacts chunk.Addr
+	Seal      Seal
 
 	LegacyConflicts  [conflictsSlots]chunk.Addr
 	LegacyViolations chunk.Addr
@@ -79,12 +80,16 @@ func DecodeTable(data []byte) (Table, error) {
 	for slot := range t.LegacyConflicts {
 		t.LegacyConflicts[slot] = r.addr(conflicts, slot)
 	}
+	t.Seal = r.seal(o, 0, &t)
 	return t, r.err
 }
 
 // Encode writes a DTBL message.
 func (t *Table) Encode() []byte {
 	b := newBuilder(384 + len(t.Rows) + len(t.Indexes))
+	if t.Seal != 0 {
+		b.trailer(t.Seal.encodeFor(t))
+	}
 	schema, rows, indexes := b.addr(t.Schema), b.CreateByteVector(t.Rows), b.CreateByteVector(t.Indexes)
 	var conflictAddrs [conflictsSlots]offset
 	for slot, addr := range t.LegacyConflicts {

@@ -15,6 +15,7 @@ type Cache struct {
 	inner, leaves *addrcache.Cache[*Node]
 	verdicts      findings[*verdict]
 	sums          findings[uint64]
+	notebook      *Notebook
 	sorted        sortedCopies
 }
 

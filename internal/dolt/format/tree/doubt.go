@@ -15,6 +15,7 @@ import (
 // the Layout's order, so they go through Sorted:
 //
 //  1. All of the tree is checked. The verdicts are kept by address, so a later version costs only what has changed.
+//     A Notebook keeps the good ones across starts.
 //  2. A tree that is out of order gives way to a sorted copy in memory, which its first edit stores.
 
 // Doubt describes such a tree.
@@ -78,7 +79,8 @@ func (t Tree) check(ctx context.Context, n *Node) (*verdict, error) {
 	if known := n.verdict.Load(); known != nil && known.order == t.Layout.doubt.Order {
 		return known, nil
 	}
-	if err := t.Source.prefetchLeaves(ctx, n, func(i int) bool { return t.knownChild(n, i) != nil }); err != nil {
+	isKnown := func(i int) bool { return t.knownChild(n, i) != nil || t.isNotedAsSorted(n, i) }
+	if err := t.Source.prefetchLeaves(ctx, n, isKnown); err != nil {
 		return nil, err
 	}
 	v := &verdict{order: t.Layout.doubt.Order, sorted: true}
@@ -113,11 +115,40 @@ func (t Tree) checkChild(ctx context.Context, parent *Node, i int) (*verdict, er
 	if err != nil {
 		return nil, err
 	}
-	v, err := t.check(ctx, child)
-	if err == nil {
-		t.Source.Cache.verdicts.under(parent).Set(chunk.Addr(parent.values.at(i)), v)
+	judge, isNoted := t.check, t.isNotedAsSorted(parent, i)
+	if isNoted {
+		judge = t.takeAsSorted
 	}
-	return v, err
+	v, err := judge(ctx, child)
+	if err != nil {
+		return nil, err
+	}
+	t.Source.Cache.verdicts.under(parent).Set(chunk.Addr(parent.values.at(i)), v)
+	if v.sorted && !isNoted {
+		t.Source.Cache.notebook.note(t.Layout.doubt.question(), parent, i, 0)
+	}
+	return v, nil
+}
+
+func (d *Doubt) question() question { return question{'o', d.Order.Value()} }
+
+func (t Tree) isNotedAsSorted(parent *Node, i int) bool {
+	_, found := t.Source.Cache.notebook.recall(t.Layout.doubt.question(), parent, i)
+	return found
+}
+
+// takeAsSorted is check for a node that has passed it before. It reads only the way to the first key.
+func (t Tree) takeAsSorted(ctx context.Context, n *Node) (_ *verdict, err error) {
+	for n.level > 0 && n.count > 0 {
+		if n, err = t.Source.child(ctx, n, 0); err != nil {
+			return nil, err
+		}
+	}
+	v := &verdict{order: t.Layout.doubt.Order, sorted: true}
+	if n.count > 0 {
+		v.first = bytes.Clone(n.keys.at(0))
+	}
+	return v, nil
 }
 
 // knownChild returns nil for one that must be read.

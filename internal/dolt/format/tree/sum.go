@@ -2,8 +2,9 @@ package tree
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/subtle"
-	"hash/maphash"
+	"encoding/binary"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -16,41 +17,60 @@ type Measure struct {
 	Of func(Entry) ([]byte, error)
 }
 
-var sumSeed = maphash.MakeSeed()
-
-// Sum adds up a hash of the measure of each entry, modulo 2^64, so their order does not matter. Only the sums of one
-// process can be compared. It needs a Cache, which keeps those of subtrees: a later version costs only what has changed.
+// Sum adds up a hash of the measure of each entry, modulo 2^64, so their order does not matter. The hash has a secret, so
+// no data can be made to collide, and only sums from one Cache can be compared. That keeps the sums of subtrees: a
+// later version costs only what has changed.
 func (t Tree) Sum(ctx context.Context, m Measure) (uint64, error) {
-	return m.under(ctx, t.Source.Lasting(), t.Root)
+	secret := t.Source.Cache.notebook.secret()
+	a := adder{Measure: m, source: t.Source.Lasting(), question: question{'m', string(m.ID[:])}, hashed: secret[:]}
+	return a.under(ctx, t.Root)
 }
 
-func (m Measure) under(ctx context.Context, source Source, n *Node) (sum uint64, err error) {
-	err = source.prefetchLeaves(ctx, n, func(i int) bool { return source.Cache.sums.under(n).Has(m.keyOf(n, i)) })
+// adder is one call of Sum.
+type adder struct {
+	Measure
+	source   Source
+	question question
+	// hashed begins with the secret.
+	hashed []byte
+}
+
+func (a *adder) under(ctx context.Context, n *Node) (sum uint64, err error) {
+	err = a.source.prefetchLeaves(ctx, n, func(i int) bool {
+		_, isNoted := a.source.Cache.notebook.recall(a.question, n, i)
+		return isNoted || a.source.Cache.sums.under(n).Has(a.keyOf(n, i))
+	})
 	for i := 0; i < n.count && err == nil; i++ {
 		var part uint64
-		part, err = m.at(ctx, source, n, i)
+		part, err = a.at(ctx, n, i)
 		sum += part
 	}
 	return sum, err
 }
 
 // at measures an entry of a leaf, or the subtree under that of an inner node.
-func (m Measure) at(ctx context.Context, source Source, n *Node, i int) (uint64, error) {
+func (a *adder) at(ctx context.Context, n *Node, i int) (uint64, error) {
 	if n.level == 0 {
-		measured, err := m.Of(Entry{n.keys.at(i), n.values.at(i)})
-		return maphash.Bytes(sumSeed, measured), err
+		measured, err := a.Of(Entry{n.keys.at(i), n.values.at(i)})
+		a.hashed = append(a.hashed[:len(secret{})], measured...)
+		hash := sha256.Sum256(a.hashed)
+		return binary.LittleEndian.Uint64(hash[:]), err
 	}
-	known := source.Cache.sums.under(n)
-	if sum, found := known.Get(m.keyOf(n, i)); found {
+	known, notebook := a.source.Cache.sums.under(n), a.source.Cache.notebook
+	if sum, found := known.Get(a.keyOf(n, i)); found {
 		return sum, nil
 	}
-	child, err := source.child(ctx, n, i)
+	if sum, found := notebook.recall(a.question, n, i); found {
+		return sum, nil
+	}
+	child, err := a.source.child(ctx, n, i)
 	if err != nil {
 		return 0, err
 	}
-	sum, err := m.under(ctx, source, child)
+	sum, err := a.under(ctx, child)
 	if err == nil {
-		known.Set(m.keyOf(n, i), sum)
+		known.Set(a.keyOf(n, i), sum)
+		notebook.note(a.question, n, i, sum)
 	}
 	return sum, err
 }

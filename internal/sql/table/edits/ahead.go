@@ -66,7 +66,7 @@ type build struct {
 
 // builtTree has so many of the oldest runs. Its new nodes are those of its own, and of the trees that it was made from.
 type builtTree struct {
-	root    *tree.Node
+	settled Map
 	runs    int
 	earlier *builtTree
 
@@ -126,7 +126,7 @@ func (m Map) BuildAhead(by *Builders, source tree.Source, index *layout.Index) M
 func (t *builtTree) make(ctx context.Context, m Map, source tree.Source, index *layout.Index) error {
 	source.Chunks, t.nodes = t, map[chunk.Addr]chunk.Chunk{}
 	m, err := t.earlier.under(m).settleRest(ctx, &Storage{Source: source, Out: t}, index)
-	t.root = m.root
+	t.settled = m
 	return err
 }
 
@@ -135,7 +135,9 @@ func (t *builtTree) under(m Map) Map {
 	if t == nil {
 		return m
 	}
-	return Map{root: t.root, pending: pending{runs: m.runs[t.runs:]}}
+	rest := t.settled
+	rest.runs = m.runs[t.runs:]
+	return rest
 }
 
 // withBuilt gives the same entries with all that has been built ahead, whose nodes it stores.

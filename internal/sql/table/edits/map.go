@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"unique"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -45,6 +46,9 @@ type Map struct {
 	addr chunk.Addr
 	// audit is nil if the tree at addr needs none.
 	audit Audit
+	// sound says that the tree is known to agree with its table's rows, and to be sorted by an index of that DoubtedOrder.
+	sound    bool
+	sortedBy unique.Handle[string]
 	// Between statements, each of the runs in memory is at least twice the size of the next, but for those of build.
 	pending
 	// build may be nil.
@@ -65,6 +69,20 @@ type Audit interface {
 // FromAddr returns the map whose root is stored at addr. The audit may be nil.
 func FromAddr(addr chunk.Addr, audit Audit) Map { return Map{addr: addr, audit: audit} }
 
+// StoredAt is FromAddr for the address that Store has given.
+func (m Map) StoredAt(addr chunk.Addr, audit Audit) Map {
+	return Map{addr: addr, audit: audit, sound: m.sound, sortedBy: m.sortedBy}
+}
+
+// AsSound returns the map of a tree that needs no check, of its order or by an audit.
+func (m Map) AsSound(index *layout.Index) Map {
+	m.audit, m.sound, m.sortedBy = nil, true, index.DoubtedOrder()
+	return m
+}
+
+// IsSound is true after AsSound, and of every tree that edits have made.
+func (m Map) IsSound(index *layout.Index) bool { return m.sound && m.sortedBy == index.DoubtedOrder() }
+
 // AwaitsAudit is false for a tree that needs none, has passed it, or was made by edits to such a tree.
 func (m Map) AwaitsAudit() bool { return m.audit != nil && !m.audit.Passed() }
 
@@ -84,10 +102,14 @@ func (m Map) Edits() int { return m.count() }
 
 // Tree opens the tree, which lacks any pending edits. Only a scan may use it as it is: see Sorted.
 func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
-	if m.root != nil {
-		return tree.Tree{Source: storage.Source, Layout: index.TreeLayout(storage), Root: m.root}, nil
+	shape := index.TreeLayout(storage)
+	if m.IsSound(index) {
+		shape = shape.Doubting(nil)
 	}
-	t, err := storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
+	if m.root != nil {
+		return tree.Tree{Source: storage.Source, Layout: shape, Root: m.root}, nil
+	}
+	t, err := storage.Source.Load(ctx, shape, m.addr)
 	if err != nil || !m.AwaitsAudit() {
 		return t, err
 	}
@@ -143,7 +165,7 @@ func (m Map) settleRest(ctx context.Context, storage *Storage, index *layout.Ind
 	}
 	// Each part but the first has a seam, since its lower bound is the sort key of an edit.
 	after, err := tree.Splice(ctx, storage.Out, parts, seams[1:])
-	return Map{root: after.Root}, err
+	return FromRoot(after.Root).AsSound(index), err
 }
 
 // apply gives an editor the edits from low on and below high. It also returns the key of the first.

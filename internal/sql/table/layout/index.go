@@ -226,6 +226,19 @@ func (l *Layout) DescribeIndex(index *Index) string {
 	return fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", "))
 }
 
+// DoubtedOrder is the same for indexes that sort keys alike, and for all whose order is beyond doubt.
+func (ix *Index) DoubtedOrder() (order unique.Handle[string]) {
+	if ix.doubt != nil {
+		order = ix.doubt.Order
+	}
+	return order
+}
+
+// InDoubt reports whether a tree from elsewhere must be checked, for its order or against the rows.
+func (l *Layout) InDoubt(index *Index) bool {
+	return index.doubt != nil || !index.Primary && l.MayDisagree(index)
+}
+
 // MayDisagree reports whether a stored secondary index may have other entries than its rows call for:
 //   - A Dolt of another order may have lost some, or left some behind. Any tree of the table can be the cause, since Dolt
 //     edits all of them by the row that it read from one. Without a primary key it finds each row by its hash, and so

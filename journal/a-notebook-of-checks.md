@@ -21,11 +21,24 @@ Only the last was built.
 - A note is filed under a hash of the question and the subtree's address, so no write, collection or restore can outdate it.
 - The order between subtrees is checked afresh. That a tree is out of order is never noted.
 - Another build may sort or compute differently. A version that someone must remember to raise would be forgotten, so the file's checksum covers the program's own bytes. An upgrade therefore reads once more.
-- The sums that compare an index with its rows had a seed of the process. They now use SHA-256 with a secret that is saved beside them. Its cost was not measured.
+- The sums that compare an index with its rows had a seed of the process. They now use SHA-256 with a secret that is saved beside them.
 
 Each of three levels keeps the latest 100,000 to 200,000 notes. The file is replaced whole, away from any query, and not more often than 100 kB a second allows.
 
-`TestWhatANodeHasCheckedIsNotReadAgainAfterAStart` holds the first search of 200,000 rows to under a twentieth of the chunks that it read without notes. No larger table was run.
+`TestWhatANodeHasCheckedIsNotReadAgainAfterAStart` holds the first search of 200,000 rows to under a twentieth of the chunks that it read without notes.
+
+## What it gave
+
+One primary with an unsealed table of a million rows, and a client's first search of its index on names after a restart. Rough, from a busy machine.
+
+| | ms |
+|---|---|
+| e9cc2ec0, at every start | 723, 687, 713 |
+| With no notebook, or one that was cut short | 947, 995, 914 |
+| With the notebook, of 5 kB | 50, 65, 63 |
+
+So a node's first check takes a third longer, probably for SHA-256. With the machine three times as busy, the rows were 1,083 to 1,488, 1,598 to 1,926, and 76 to 227.
+A commit to a sealed table does not touch the notebook. The file is read, and the program hashed, as the node starts, and not by the first search as at 81774e5b.
 
 ## What is left
 
