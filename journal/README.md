@@ -110,6 +110,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [footprints](footprints.md): what a transaction depends on, and when it clashes
 - [rows-that-were-changed-back](rows-that-were-changed-back.md): how a transaction meets every change since it began, without holding up the branch
 - [auto-increment](auto-increment.md): values that no two branches or primaries share
+- [census](census.md): a first generated key among many branches
 - [our-own-protocol-layer](our-own-protocol-layer.md): why the MySQL protocol is no longer the library's
 - [the-default-branch](the-default-branch.md): where it is kept, and who judges names
 - [direct-lookups](direct-lookups.md): key lookups without the planner

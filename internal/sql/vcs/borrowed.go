@@ -134,7 +134,7 @@ func (c borrowedCounters) lockPastStored(ctx context.Context, want table.Draw, r
 		}
 		since = s.seen
 		s.mu.Unlock()
-		if stored, until, err = c.nextStored(ctx, want.Table, renamed, since); err != nil {
+		if stored, until, err = c.nextStored(ctx, want.Table, renamed, since, want.AtLeast); err != nil {
 			return nil, err
 		} else if isUsedUp(max(stored, want.AtLeast), want.Limit) {
 			return nil, table.ErrCounterExhausted

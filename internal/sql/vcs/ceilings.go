@@ -110,15 +110,18 @@ type setting struct {
 	text     string
 }
 
-// writeProperties makes an entry of its own.
 func (c counters) writeProperties(ctx context.Context, settings ...setting) error {
-	node := c.tx.repo.node
+	return writeProperties(ctx, c.tx.repo.node, c.database, settings...)
+}
+
+// writeProperties makes an entry of its own.
+func writeProperties(ctx context.Context, node repo.Node, database string, settings ...setting) error {
 	stage, err := node.NewStage()
 	if err != nil {
 		return err
 	}
 	defer stage.Close()
-	proposal := &reflog.Proposal{Database: c.database}
+	proposal := &reflog.Proposal{Database: database}
 	for _, s := range settings {
 		if s.text == s.old.Text {
 			s.property.Hold(proposal, s.old)

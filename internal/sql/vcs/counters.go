@@ -178,8 +178,12 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		seen = max(seen, counter.Seen)
 		s.next = max(s.next, counter.Next)
 	}
+	known := want.AtLeast
+	if !isUsedUp(s.next, want.Limit) { // or else it matters whether a branch still has such a value
+		known = max(known, s.next)
+	}
 	s.mu.Unlock()
-	stored, at, err := c.nextStored(ctx, want.Table, renamed, seen)
+	stored, at, err := c.nextStored(ctx, want.Table, renamed, seen, known)
 	if err != nil {
 		return 0, err
 	}

@@ -16,16 +16,21 @@ import (
 )
 
 // nextStored is above the values that a table has had on any branch that has moved since a position. It looks as far as the
-// node has applied the log, which may be past the transaction, and returns that position too.
+// node has applied the log, which may be past the transaction, and returns that position too. The caller skips the values
+// below known anyway, so those may count even if their branch is gone.
 func (c counters) nextStored(
-	ctx context.Context, name string, renamed *table.Renamed, since reflog.Position,
+	ctx context.Context, name string, renamed *table.Renamed, since reflog.Position, known uint64,
 ) (next uint64, _ reflog.Position, _ error) {
 	view, err := c.tx.viewForDraw(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
 	defer view.Release()
-	heads, err := c.headsMoved(ctx, view, since)
+	next, since, err = c.byCensus(ctx, view, name, renamed, since, known)
+	if err != nil {
+		return 0, 0, err
+	}
+	heads, err := headsMoved(ctx, view, c.database, since)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -77,9 +82,11 @@ func (c counters) nextAt(
 	return next, nil
 }
 
-// headsMoved finds at least the heads of the branches that have moved since a position. It reads the log or else all
-// branches, whichever is the shorter.
-func (c counters) headsMoved(ctx context.Context, view repo.View, since reflog.Position) (map[chunk.Addr]bool, error) {
+// headsMoved finds at least the heads of the branches that have moved since a position, each with one of its
+// branches. It reads the log or else all branches, whichever is the shorter.
+func headsMoved(
+	ctx context.Context, view repo.View, database string, since reflog.Position,
+) (map[chunk.Addr]string, error) {
 	if since >= view.Head().Position {
 		return nil, nil
 	}
@@ -88,37 +95,37 @@ func (c counters) headsMoved(ctx context.Context, view repo.View, since reflog.P
 		entries = math.MaxUint64
 	}
 	if entries > shortLog {
-		if heads, err := c.allHeads(ctx, view, entries); heads != nil || err != nil {
+		if heads, err := allHeads(ctx, view, database, entries); heads != nil || err != nil {
 			return heads, err
 		}
 	}
 	moved := make(map[string]chunk.Addr)
 	for event, err := range view.Events(since) {
 		if err != nil { // the log may have been pruned just now
-			return c.allHeads(ctx, view, math.MaxUint64)
+			return allHeads(ctx, view, database, math.MaxUint64)
 		}
 		for _, change := range event.Changes {
-			if change.Ref.Database == c.database && strings.HasPrefix(change.Ref.Name, refname.BranchPrefix) {
+			if change.Ref.Database == database && strings.HasPrefix(change.Ref.Name, refname.BranchPrefix) {
 				moved[change.Ref.Name] = change.New
 			}
 		}
 	}
-	heads := make(map[chunk.Addr]bool, len(moved))
-	for _, head := range moved {
-		heads[head] = true
+	heads := make(map[chunk.Addr]string, len(moved))
+	for branch, head := range moved {
+		heads[head] = branch
 	}
 	delete(heads, chunk.Addr{})
 	return heads, nil
 }
 
 // allHeads returns the heads of all branches, or nil if the number of branches is over most.
-func (c counters) allHeads(ctx context.Context, view repo.View, most uint64) (map[chunk.Addr]bool, error) {
-	heads := make(map[chunk.Addr]bool)
-	for branch, err := range view.Refs(c.database, refname.BranchPrefix) {
+func allHeads(ctx context.Context, view repo.View, database string, most uint64) (map[chunk.Addr]string, error) {
+	heads := make(map[chunk.Addr]string)
+	for branch, err := range view.Refs(database, refname.BranchPrefix) {
 		if err != nil || most == 0 {
 			return nil, err
 		}
-		heads[branch.Target], most = true, most-1
+		heads[branch.Target], most = branch.Name, most-1
 	}
 	return heads, ctx.Err()
 }
