@@ -52,7 +52,8 @@ onto a branch that `dolt_branch` had made left the hidden table one commit back.
 | With `--tables`, every commit of the branch is read | Landmarks alone would miss a second view, which is a routine change of rows. The walk ends at the first unnamed item, so only a clean branch is read in full |
 | A name that only the branch's history has may be given | Otherwise one rename in the source would end a branch for good: the old name could be neither left out nor named |
 
-No guard knows that a new column of a named table is secret, or that a new branch should not get everything.
+A third guard came later, for [a new branch that is granted already](bugs/publication-leaks-through-a-pattern.md).
+No guard knows that a new column of a named table is secret, or that a branch will be granted afterwards.
 
 ## The first publication
 

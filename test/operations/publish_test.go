@@ -86,6 +86,18 @@ func TestAPublicationHeedsRightsAndRollsAProtectedBranchBack(t *testing.T) {
 	assert.Equal(t, "3", valueOf(t, root, count))
 }
 
+func TestANewBranchThatIsGrantedAlreadyGetsOnlyNamedTables(t *testing.T) {
+	t.Parallel()
+	_, _, _, root := governed(t) // the user viewer may read only release/*
+	execAll(t, root, "CREATE TABLE secrets (id INT PRIMARY KEY)", "CALL dolt_tag('v2')")
+	for _, source := range []string{"main", "HEAD", "v2", "main~0", valueOf(t, root, "SELECT hashof('main')")} {
+		refusesAll(t, root, "a grant opens the new branch 'release/2'", "CALL relaychain_publish('"+source+"', 'release/2')")
+	}
+	execAll(t, root, "CALL relaychain_publish('main', 'release/2', '--tables=places')",
+		"CALL relaychain_publish('release/2', 'release/3')", "CALL relaychain_publish('main', 'bots/1')")
+	assert.Equal(t, "places", valueOf(t, root, "SHOW TABLES FROM `atlas/release/3`"))
+}
+
 func TestAPublicationOfWhatDoltMade(t *testing.T) {
 	t.Parallel()
 	dolt := dolttest.NewDolt(t)

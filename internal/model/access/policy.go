@@ -151,6 +151,16 @@ func (p *Policy) Users() map[string]Grants {
 	return users
 }
 
+// HasOutsider reports whether some user may read one ref, but not another.
+func (p *Policy) HasOutsider(reads, butNot reflog.Ref) bool {
+	for _, a := range p.accounts {
+		if a.rights.Reads(reads) && !a.rights.Reads(butNot) {
+			return true
+		}
+	}
+	return false
+}
+
 // Propose returns the proposal that makes an edit. It conflicts with any other edit that is committed first. New refs
 // point at filler.
 func (p *Policy) Propose(edit Edit, filler chunk.Addr) (*reflog.Proposal, error) {

@@ -10,18 +10,20 @@ import (
 
 func (c *call) publish() (sql.Row, error) {
 	const usage = "revision, branch, ['--tables=a,b'], ['-m', message], ['--author', 'Name <email>']"
-	signing, tables := c.signing(), c.StringSlice("tables", nil, "")
+	signing, lists := c.signing(), c.StringArray("tables", nil, "")
 	names, err := c.parse(2, 2, usage)
 	if err != nil {
 		return nil, err
 	}
-	// A script whose list came out empty must not publish everything.
-	if c.Changed("tables") && len(*tables) == 0 {
-		return nil, c.misuse("--tables names no table", usage)
-	}
 	publication := vcs.Publication{Revision: names[0], Branch: names[1]}
-	for _, name := range *tables {
-		publication.Tables = append(publication.Tables, strings.TrimSpace(name))
+	for _, list := range *lists {
+		// A script whose list came out empty must not publish everything.
+		if list == "" {
+			return nil, c.misuse("--tables names no table", usage)
+		}
+		for name := range strings.SplitSeq(list, ",") {
+			publication.Tables = append(publication.Tables, strings.TrimSpace(name))
+		}
 	}
 	if publication.Meta, err = signing(); err != nil {
 		return nil, err

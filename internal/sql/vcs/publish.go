@@ -8,7 +8,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -39,9 +41,12 @@ func (p Publication) Make(ctx *sql.Context, t *Tx, at Name) (head chunk.Addr, er
 		}
 		attempt := publishing{Publication: p, m: c.merging(), source: source}
 		if branch.Exists() {
-			if attempt.head, err = commit.Load(ctx, c.view, branch.Target); err != nil {
-				return err
-			}
+			attempt.head, err = commit.Load(ctx, c.view, branch.Target)
+		} else if len(p.Tables) == 0 {
+			err = attempt.checkNoOutsiderReads(c.Tx, branch.Ref)
+		}
+		if err != nil {
+			return err
 		}
 		made, err := attempt.commit(ctx)
 		if err != nil {
@@ -130,6 +135,22 @@ func (p publishing) namedInHistory(ctx *sql.Context) (public []table.Item, _ err
 		}
 	}
 	return public, nil
+}
+
+// checkNoOutsiderReads is for a new branch that would get everything. A grant may be older than the branches that it matches.
+func (p publishing) checkNoOutsiderReads(t *Tx, branch reflog.Ref) error {
+	// Only those who may create the branch learn of its grants.
+	if err := t.rights.Require(access.ReadWrite, branch); err != nil {
+		return err
+	}
+	policy, err := new(access.Policies).At(t.view)
+	// A hash has no ref, so this stands for its whole database.
+	source := reflog.Ref{Database: p.source.Database, Name: p.source.Source.Name}
+	if err == nil && policy.HasOutsider(branch, source) {
+		return fmt.Errorf("publication refused: a grant opens the new branch '%s' to a user who may not read '%s'; "+
+			"name all that it is to have with --tables", p.Branch, p.Revision)
+	}
+	return err
 }
 
 // checkNothingIsAdded lets any rollback pass, since the branch's readers could see that state before.
