@@ -174,6 +174,15 @@ func (g *tagGenerator) query() (table, query string) {
 	return g.mostly("ways", "bag", "`db/Old`.ways", "ways AS OF 'Old'"), query + order + g.comment()
 }
 
+func TestAListOfTagsMayHaveANull(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE TABLE ways (id INT PRIMARY KEY, tags JSON)",
+		`INSERT INTO ways VALUES (1, '{"k": "a"}'), (2, '{"k": "b"}'), (3, '{}')`)
+	assert.Equal(t, "1", c.ask("SELECT id FROM ways WHERE tags->>'$.k' IN ('a', NULL)"))
+	assert.Equal(t, "2", c.ask("SELECT SUM(id) FROM ways WHERE tags->>'$.k' IN (?, ?)", nil, "b"))
+	assert.Equal(t, "0", c.ask("SELECT COUNT(*) FROM ways WHERE tags->>'$.k' NOT IN ('a', NULL)"))
+}
+
 func TestWhatAMapAsksSkipsThePlanner(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()

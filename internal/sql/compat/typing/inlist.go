@@ -86,7 +86,8 @@ type hashedList struct {
 	whole           map[string]bool
 }
 
-// ListOf gives the two sides of an IN about to run, as they are compared. For anything else it gives nil.
+// ListOf gives the two sides of an IN about to run, as they are compared. For anything else it gives nil, as it does
+// for a hashed list with a NULL, which has no key.
 func ListOf(e sql.Expression) (sought sql.Expression, items []sql.Expression) {
 	switch e := e.(type) {
 	case *expression.InTuple:
@@ -94,7 +95,7 @@ func ListOf(e sql.Expression) (sought sql.Expression, items []sql.Expression) {
 			return e.Left(), list
 		}
 	case *hashedList:
-		if len(e.sought) == 1 {
+		if len(e.sought) == 1 && len(e.withNull) == 0 {
 			return e.sought[0], slices.Concat(e.given...)
 		}
 	}
