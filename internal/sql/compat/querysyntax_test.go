@@ -26,6 +26,7 @@ func TestQueriesAreReadAsMySQLReadsThem(t *testing.T) {
 
 func TestACommentForAnotherServerIsSkipped(t *testing.T) {
 	compattest.Corrects(t, twoVisits,
+		asked("SELECT 1 /*/ # */ /*!99999 + 1 */, 1 /*/ ' */ /*!99999 + 1 */, 1 /**/ /*!50000 + 1 */, '/*/'", "1,1,2,/*/"),
 		afterWrite("/*!99999 DELETE FROM visits */", "SELECT COUNT(*) FROM visits", "2"),
 		asked("SELECT 1 /*!99999 + 1 */, 1 /*M! + 1 */, 1 /*!100000 + 1 */, 1 /*!50000 + 1 */, 1 "+
 			"/*!080000 + 1 */, 1 + /*!2*/, '/*!99999 x */'",

@@ -33,6 +33,7 @@ const maxRescans = 64
 
 // settleUntilMisread writes the beginning of text to settled, and returns the rest. It stops after a comment that the
 // scanner ends too early, at a */ in a string or at the end of an inner comment. That one loses its delimiters.
+// It also stops after a comment that begins with /*/, which the scanner takes for all of it.
 func settleUntilMisread(
 	settled *strings.Builder, text string, options sqlparser.ParserOptions,
 ) (rest string, misread bool) {
@@ -47,6 +48,11 @@ func settleUntilMisread(
 			continue
 		}
 		body, end := strings.TrimLeft(string(value[1:]), "*"), min(scanner.Position-1, len(text))
+		if string(value) == "/**/" && strings.HasSuffix(text[:end], "/*/") { // which only begins a comment
+			_, after, _ := strings.Cut(text[end:], "*/")
+			settled.WriteString(text[copied : len(text)-len(after)])
+			return after, true
+		}
 		at := strings.LastIndex(text[copied:end], "/*"+body)
 		if at < 0 {
 			continue
