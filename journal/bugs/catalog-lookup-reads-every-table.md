@@ -35,6 +35,8 @@ Milliseconds at e9cc2ec0 and now, beside 2,000 tables, in three alternating runs
 | `KEY_COLUMN_USAGE` | 338, 274, 194 | 2.7, 2.1, 2.1 |
 | All of `COLUMNS` | 1,200, 903, 691 | **1,835, 1,228, 997** |
 
-**Cost.** Listing all columns takes about 1.4 times as long. That was not profiled.
+**Cost.** Listing all columns took about 1.4 times as long in those runs. A later trial, with 2,000 tables of five columns, did not repeat that:
+counting them took 1,365, 1,339 and 1,407 ms before, and 1,368, 1,372 and 1,415 ms after. Both profiles are alike. A third goes to go-mysql-server's
+`SchemaForTable`, which searches all columns for each table, and a third to checking each table's expressions.
 
 **Test.** `TestAListingReadsOnlyTheTablesThatItIsAskedFor` in `internal/sql/server`.
