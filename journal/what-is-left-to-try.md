@@ -69,3 +69,4 @@ These come from independent, model-run tests of the fixes.
 - 81774e5b also made Dolt's requests take turns with other work, and had a simulated globe. Neither was ported.
 - In overload [a merge outgrows a record](a-short-turn-on-a-busy-trunk.md#what-is-left), and the commits behind it then land one by one.
 - The check against rivals gives up after 25 ms of wall time, so on starved cores small transactions hold the turn through a round.
+- The first check of an unsealed table is a third slower for its [notebook](a-notebook-of-checks.md), and Dolt's first push onto a sealed table costs one whole check.

@@ -1150,7 +1150,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A big commit is refused while a quiet leader's disk stalls](failing-disk-delays-big-commit.md) |
 | 3 | fixed | [A push fails if a table has a check, and a virtual column whose formula fails](failing-formula-refuses-push.md) |
 | 3 | open | [Replicas whose first upstream is in another region take a copy each across that link](far-home-multiplies-the-copies.md) |
-| 3 | open | [After each start, the first search of an index under a Unicode collation reads all of it](first-search-reads-whole-index.md) |
+| 3 | fixed | [After each start, the first search of an index under a Unicode collation reads all of it](first-search-reads-whole-index.md) |
 | 3 | fixed | [After an upgrade, the dumps of tables with some float formulas do not load](float-formula-no-longer-loads.md) |
 | 3 | fixed | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
 | 3 | fixed | [One replica's slow clock takes a lone primary's past away from `AS OF` and `undo`](followers-clock-blocks-undo.md) |
@@ -1287,6 +1287,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A promotion drops a source of the log after 5 s, and goes on without a word](promotion-drops-silent-source.md) |
 | 1 | fixed | [A promotion takes a failed fetch for a commit that nobody has](promotion-takes-silence-for-absence.md) |
 | 1 | fixed | [While no relay answers, a promotion gives up a deleted branch that a running replica has](promotion-without-relays-skips-replicas.md) |
+| 1 | fixed | [A first publication without `--tables` shows every table to those whose grant has a pattern](publication-leaks-through-a-pattern.md) |
 | 1 | fixed | [A resumed `restore` trusts bytes whose sync failed](resumed-restore-trusts-failed-sync.md) |
 | 1 | fixed | [After the revert of a rebuild that renames a column, a merged new row loses its value](reverted-rebuild-loses-renamed-column.md) |
 | 1 | fixed | [A dropped column's value merges into one that a revert has restored](reverted-swap-crosses-columns.md) |
@@ -1304,8 +1305,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [The global read lock is not taken under table locks, and misses a table called dual](global-lock-not-taken-under-table-locks.md) |
 | 2 | fixed | [With a bound of its own, a transaction at a follower misses confirmed rows](own-bound-makes-followers-transaction-stale.md) |
 | 2 | fixed | [A big write that races others on its branch stops every follower](references-after-signposts-stop-followers.md) |
+| 2 | fixed | [After a comment that begins with `/*/`, code for a later MySQL is run](slash-comment-hides-versions.md) |
 | 2 | fixed | [A spoilt bundle in a relay's log stops a follower that keeps only some refs](spoilt-bundle-stops-follower.md) |
 | 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
+| 3 | fixed | [A write that changes nothing makes a commit](a-seal-alone-makes-a-commit.md) |
 | 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |
 | 3 | fixed | [Asking for one table's columns reads every schema](catalog-lookup-reads-every-table.md) |
 | 3 | fixed | [In a long write, a `CASE` over keys tries each branch again](cloned-case-tries-each-branch.md) |
@@ -1317,6 +1320,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A relay that measures the voters under load does without a short cut for 20 minutes](load-costs-the-short-cut.md) |
 | 3 | open | [A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts](many-given-up-values-clash.md) |
 | 3 | fixed | [A sort computes its key at each comparison](nearest-rows-measure-again.md) |
+| 3 | fixed | [A `NULL` in a list of tags gives an internal error](null-in-a-list-of-tags.md) |
 | 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
 | 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
 | 3 | fixed | [A node's pause from a path can outlast the trouble by a minute](pause-outlasts-its-trouble.md) |

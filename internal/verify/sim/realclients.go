@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -164,6 +165,9 @@ func (g *realGroup) confirm(writes ...*write) {
 
 // checkService demands that a healed group takes a write at each voter.
 func (g *realGroup) checkService() {
+	g.w.await("every voter that was stopped runs again", settling, func() bool {
+		return !slices.ContainsFunc(g.voters, func(v *realVoter) bool { return v.process == nil || v.process.isStopping })
+	})
 	g.awaitReady()
 	for _, p := range g.running() {
 		g.confirm(p.create())

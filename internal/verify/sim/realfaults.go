@@ -166,6 +166,7 @@ func (v *realVoter) stopGently() {
 	if p == nil {
 		return
 	}
+	p.isStopping = true
 	p.tasks.Go(func() {
 		p.group.StepDown()
 		p.group.SayFarewell()

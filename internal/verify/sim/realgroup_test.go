@@ -148,3 +148,12 @@ func TestAnEmptyVoterPassesOnTheReadsOfFollowers(t *testing.T) {
 		w.checkReads(replica)
 	})
 }
+
+func TestTheLastCheckWaitsForAVoterThatIsStopping(t *testing.T) {
+	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+		stopped := voters[2].process
+		voters[2].stopGently()
+		g.checkService()
+		require.NotSame(t, stopped, voters[2].process)
+	})
+}

@@ -118,6 +118,8 @@ type voterProcess struct {
 	group *product.Group
 	// isUp is set once the director no longer uses the disk, for it must not wait.
 	isUp atomic.Bool
+	// isStopping says that it has had a signal, and will end without answering its clients.
+	isStopping bool
 	// collections and unanswered count the passes and the writes that are under way.
 	collections, unanswered int
 	unwellAt                time.Duration
