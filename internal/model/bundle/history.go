@@ -1,9 +1,7 @@
 package bundle
 
 import (
-	"cmp"
 	"context"
-	"iter"
 	"runtime"
 	"slices"
 
@@ -19,6 +17,8 @@ import (
 type History struct {
 	Format       chunk.Format
 	Wants, Haves []chunk.Addr
+	// From, unless it is empty, is a Place of an earlier stream. This one then begins there, with the rest of that commit.
+	From []chunk.Addr
 	// Stored is the sender's store, in which every chunk counts as new until it is marked. Wants and Haves that it
 	// lacks are ignored.
 	Stored Fresh
@@ -35,6 +35,8 @@ const (
 	Chunks PieceKind = 2
 	// Commits is small commits, each a length and a bundle that begins with the commit's root.
 	Commits PieceKind = 5
+	// Place comes between the chunks of a big commit. It has the addresses on the way from its root to the next one.
+	Place PieceKind = 7
 )
 
 // Piece is a stretch of a history's stream.
@@ -43,89 +45,15 @@ type Piece struct {
 	Body []byte
 }
 
+// longestPlace is deeper than any tree. A place that is cut short lies earlier in the stream, which does no harm.
+const longestPlace = 32
+
 // A commit travels in one bundle if it has at most smallCommit chunks, of smallSize together.
 const smallCommit, smallSize = 1024, MaxSize - chunk.MaxSize
 
-// commits marks and yields the root chunk of each unmarked commit that heads reach, with its first parent as the base.
-// Parents come before their children.
-func (h History) commits(ctx context.Context, heads []chunk.Addr) iter.Seq2[item, error] {
-	type visit struct {
-		addr, parent chunk.Addr
-		entered      bool
-	}
-	return func(yield func(item, error) bool) {
-		var todo []visit
-		for _, head := range slices.Backward(heads) {
-			todo = append(todo, visit{addr: head})
-		}
-		for len(todo) > 0 {
-			next := todo[len(todo)-1]
-			todo = todo[:len(todo)-1]
-			if next.entered {
-				if !yield(newItem(next.addr, next.parent), nil) {
-					return
-				}
-				continue
-			}
-			var data []byte
-			fresh, _, err := h.Stored.Mark(ctx, next.addr)
-			if fresh {
-				data, err = h.Stored.Get(ctx, next.addr)
-			}
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				yield(item{}, err)
-				return
-			} else if !fresh {
-				continue
-			}
-			parents := h.Format.Parents(data)
-			if len(parents) > 0 {
-				next.parent = parents[0]
-			}
-			todo = append(todo, visit{next.addr, next.parent, true})
-			for _, parent := range slices.Backward(parents) {
-				todo = append(todo, visit{addr: parent})
-			}
-		}
-	}
-}
-
-func (h History) commit() Commit { return Commit{Format: h.Format, Fresh: h.Stored, Old: h.Stored} }
-
-// walk calls visit with each chunk of the stream, and says whether it is the root of a commit.
-func (h History) walk(ctx context.Context, visit func(it item, isRoot bool) error) error {
-	for _, err := range h.commits(ctx, h.Haves) {
-		if err != nil {
-			return err
-		}
-	}
-	var children childPairs
-	for root, err := range h.commits(ctx, h.Wants) {
-		var below []item
-		if err == nil {
-			below, err = h.commit().descend(ctx, nil, &root, &children)
-		}
-		if err == nil {
-			err = visit(root, true)
-		}
-		if err != nil {
-			return err
-		}
-		for it, err := range h.commit().walkDown(ctx, below, &children) {
-			if err == nil {
-				err = cmp.Or(ctx.Err(), visit(it, false))
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // Replacements calls visit with each chunk that is probably an edit of an earlier one, oldest first.
 func (h History) Replacements(ctx context.Context, visit func(Replacement) error) error {
-	return h.walk(ctx, func(it item, _ bool) error {
+	return h.walk(ctx, func(it item, _ []chunk.Addr) error {
 		if len(it.Sources) == 0 {
 			return nil
 		}
@@ -176,9 +104,9 @@ func (h History) Pack(ctx context.Context, emit func(Piece) error) error {
 // batch is what one goroutine encodes: some small commits, and then a run of the chunks of a big one.
 type batch struct {
 	small [][]item
-	// bigRoot is zero unless a big commit begins here.
-	bigRoot chunk.Addr
-	big     []item
+	big   []item
+	// place is the way to the first of big.
+	place []chunk.Addr
 }
 
 // divide cuts the walk into batches. A commit counts as small until it passes smallCommit chunks or smallSize bytes.
@@ -199,17 +127,19 @@ func (h History) divide(ctx context.Context, start func(batch)) error {
 		start(next)
 		next, count = batch{}, 0
 	}
-	err := h.walk(ctx, func(it item, isRoot bool) error {
-		if isRoot {
+	err := h.walk(ctx, func(it item, way []chunk.Addr) error {
+		if len(way) == 1 {
 			finishCommit()
 			if isBig || count >= 4*itemsPerShipmentTask {
 				startNext()
 			}
 			isBig = false
+		} else if len(current) == 0 {
+			isBig, next.place = true, slices.Clone(way[:min(len(way), longestPlace)])
 		}
 		current, size = append(current, it), size+len(it.Data)
 		if !isBig && (len(current) > smallCommit || size > smallSize) {
-			isBig, next.bigRoot = true, current[0].Addr
+			isBig, next.place = true, slices.Clone(way[:1])
 		}
 		if isBig && (len(current) >= itemsPerShipmentTask || size >= partSize) {
 			finishCommit()
@@ -246,8 +176,14 @@ func (b batch) pack(ctx context.Context, c Commit) (pieces []Piece, err error) {
 		last := &pieces[len(pieces)-1]
 		last.Body = codec.AppendBytes(last.Body, packed)
 	}
-	if !b.bigRoot.IsZero() {
-		pieces = append(pieces, Piece{Root, b.bigRoot[:]})
+	if len(b.place) == 1 {
+		pieces = append(pieces, Piece{Root, b.place[0][:]})
+	} else if len(b.place) > 1 {
+		place := Piece{Kind: Place}
+		for _, addr := range b.place {
+			place.Body = append(place.Body, addr[:]...)
+		}
+		pieces = append(pieces, place)
 	}
 	c.asRecords = true
 	err = c.packItems(ctx, b.big, partBytes, partSize, addChunks)

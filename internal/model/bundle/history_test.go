@@ -3,6 +3,7 @@ package bundle_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,9 @@ func (r *receiver) take(piece bundle.Piece) error {
 	r.kinds[piece.Kind]++
 	if piece.Kind == bundle.Chunks {
 		r.unpack(piece.Body)
+		return nil
+	}
+	if piece.Kind == bundle.Place {
 		return nil
 	}
 	r.requireWhole()
@@ -100,5 +104,29 @@ func TestEveryPrefixOfAHistoryIsWhole(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, r.chunks, len(needed), "nothing else was sent")
 	}
-	require.Len(t, kinds, 3)
+	require.Len(t, kinds, 4)
+}
+
+func TestAHistoryGoesOnFromEachOfItsPlaces(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 4, Fanout: 7, LeafSize: 30})
+	edit := graph.Edit(tree.Root)
+	all := slices.Concat(tree.Chunks, edit.Chunks)
+	stream := func(from []chunk.Addr) (pieces []bundle.Piece) {
+		stored := bundletest.Commit(nil, nil, all).Fresh
+		history := bundle.History{Format: chunktest.Format{}, Wants: []chunk.Addr{edit.Root}, From: from, Stored: stored}
+		require.NoError(t, history.Pack(t.Context(), func(piece bundle.Piece) error {
+			pieces = append(pieces, piece)
+			return nil
+		}))
+		return pieces
+	}
+	whole, places := stream(nil), 0
+	for i, piece := range whole {
+		if piece.Kind == bundle.Root || piece.Kind == bundle.Place {
+			require.Equal(t, whole[i:], stream(chunk.AppendAddrs(nil, piece.Body)))
+			places++
+		}
+	}
+	require.Greater(t, places, 10)
 }

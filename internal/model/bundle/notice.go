@@ -16,6 +16,8 @@ type Notice struct {
 	Refs []reflog.Ref `cbor:",omitempty"`
 	// IsCopy marks a stream of History, which goes only to the nodes that ask for it.
 	IsCopy bool `cbor:",omitempty"`
+	// Volume numbers the shipments into which such a stream is cut. Their IDs count up with it.
+	Volume uint64 `cbor:",omitempty"`
 	// Size is the bytes of the commit's new chunks, so the stream is seldom longer. It is zero if unknown.
 	Size int64 `cbor:",omitempty"`
 }
@@ -35,6 +37,12 @@ func NoticeOf(shipment Reference, entry *reflog.Entry) Notice {
 		refs[i] = change.Ref
 	}
 	return NewNotice(shipment, refs)
+}
+
+// OfVolume describes another volume of the same copy.
+func (n Notice) OfVolume(volume uint64) Notice {
+	n.ID, n.Volume = n.ID-n.Volume+volume, volume
+	return n
 }
 
 // Concerns reports whether the commit may be for a selected ref.

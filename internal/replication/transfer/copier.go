@@ -7,12 +7,16 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -20,11 +24,14 @@ const (
 	// shortGap is the number of missing entries up to which a node takes no copy. A copy begins with a look at all
 	// refs, at both ends, which costs too much for so few.
 	shortGap = 256
-	// A store with fewer chunks than nearlyEmpty takes a first copy.
+	// A store with fewer chunks than nearlyEmpty takes a shared copy.
 	nearlyEmpty = 1024
 	// noteCopied names the store's note with the latest commit of an unfinished copy, which may not be whole yet, and
-	// then the copier's tips. After an interruption the node goes on from there.
-	noteCopied = "transfer.copied"
+	// then the copier's tips. noteBookmark has its bookmark, as CBOR. After an interruption the node goes on from there.
+	noteCopied   = "transfer.copied"
+	noteBookmark = "transfer.bookmark"
+	// notedTips bounds the tips in a note.
+	notedTips = 256
 )
 
 // copier makes some roots, and all that they reach, present. It takes copies for as long as they help, and loads the
@@ -37,11 +44,13 @@ type copier struct {
 	// last commit alone would not cover the other side of a merge, and copies could then alternate between the two
 	// sides for ever.
 	tips map[chunk.Addr]bool
-	// commits counts the commits that the latest copy brought.
-	commits int
-	// lastBig is the latest big commit of that copy.
-	lastBig chunk.Addr
-	// failures counts the copies that brought nothing because their source failed.
+	// reached is only a hint: a commit counts once it is admitted, and whatever that misses is loaded by hash.
+	reached bookmark
+	// begun is the big commit that a copy has left unfinished, or zero.
+	begun chunk.Addr
+	// advanced says that the latest copy has brought something.
+	advanced bool
+	// failures counts the copies in a row that brought nothing because their source failed.
 	failures int
 }
 
@@ -53,15 +62,7 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	defer f.obtaining.Release(1)
 	c := &copier{fetcher: f, taken: f.store.NewLease(), tips: map[chunk.Addr]bool{}}
 	defer c.taken.Release()
-	copied := addrsIn(c.store.Note(noteCopied))
-	for _, commit := range copied {
-		c.taken.Add(commit)
-		c.tips[commit] = true
-	}
-	unfinished := c.lacking(copied)
-	for _, commit := range unfinished {
-		delete(c.tips, commit)
-	}
+	unfinished := c.recall()
 	wholeAt := c.store.WholeAt()
 	// A load by hash needs room for every version of a chunk at once, so where that has failed a copy may fit.
 	if c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap || c.loadOverflowed.Load() {
@@ -72,7 +73,7 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	lease, err := c.resume(ctx, roots)
 	c.loadOverflowed.Store(errors.Is(err, syscall.ENOSPC))
 	if err == nil && c.store.Note(noteCopied) != nil {
-		err = c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: nil}})
+		err = c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: nil, noteBookmark: nil}})
 	}
 	if err != nil {
 		lease.Release()
@@ -81,16 +82,44 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	return lease, nil
 }
 
-// takeCopies first finishes by hash those of the wanted commits that were saved half way. Whatever else was saved
-// waits for its commit to come up in a copy, and may well be unwanted.
+// recall reads the notes of an interrupted copy, and returns those of its commits that are not whole.
+func (c *copier) recall() (unfinished []chunk.Addr) {
+	copied := addrsIn(c.store.Note(noteCopied))
+	for _, commit := range copied {
+		c.taken.Add(commit)
+		c.tips[commit] = true
+	}
+	unfinished = c.lacking(copied)
+	for _, commit := range unfinished {
+		delete(c.tips, commit)
+	}
+	reached, err := peer.Decode[bookmark](c.store.Note(noteBookmark))
+	wasCollected := slices.ContainsFunc(unfinished, func(commit chunk.Addr) bool { return commit != reached.root() })
+	if err == nil && len(copied) > 0 && !wasCollected { // earlier releases wrote no bookmark
+		if c.reached = reached; len(unfinished) > 0 {
+			c.begun = reached.root()
+		}
+	}
+	return unfinished
+}
+
+// takeCopies first finishes by hash those of the wanted commits that were saved half way, unless a copy can go on with
+// them. Whatever else was saved waits for its commit to come up in a copy, and may well be unwanted.
 func (c *copier) takeCopies(ctx context.Context, roots, unfinished []chunk.Addr) (err error) {
-	if begun := c.store.SavedAmong(slices.Concat(unfinished, roots)...); len(begun) > 0 {
-		if err := c.finishSaved(ctx, begun); err != nil && !chunk.IsMissing(err) {
+	saved := c.store.SavedAmong(slices.Concat(unfinished, roots)...)
+	if slices.ContainsFunc(saved, func(commit chunk.Addr) bool { return commit != c.begun }) {
+		if err := c.finishSaved(ctx, saved); err != nil && !chunk.IsMissing(err) {
 			return err
 		}
 	}
 	for more := true; more && err == nil; {
-		more, err = c.takeCopy(ctx, roots)
+		if more, err = c.takeCopy(ctx, roots); !more && err == nil && !c.begun.IsZero() {
+			// No copy gets through this commit, but one may bring those after it.
+			err = c.finishSaved(ctx, []chunk.Addr{c.begun})
+			if more = err == nil; chunk.IsMissing(err) {
+				err = nil
+			}
+		}
 	}
 	if errors.Is(err, syscall.ENOSPC) {
 		err = errors.Join(err, c.store.DropSavedStage(ctx))
@@ -98,19 +127,19 @@ func (c *copier) takeCopies(ctx context.Context, roots, unfinished []chunk.Addr)
 	return err
 }
 
+// finishSaved uses up all that was saved, so no copy can go on from the bookmark afterwards.
 func (c *copier) finishSaved(ctx context.Context, commits []chunk.Addr) error {
 	lease, err := c.resume(ctx, commits)
 	for i := 0; err == nil && i < len(commits); i++ {
 		c.addCommit(ctx, commits[i])
 	}
+	c.reached, c.begun = bookmark{}, chunk.Addr{}
 	lease.Release()
 	return err
 }
 
-// notedTips bounds the tips in a note, which is written for each big commit.
-const notedTips = 256
-
-func (c *copier) note(ctx context.Context, commit chunk.Addr) error {
+func (c *copier) note(ctx context.Context, commit chunk.Addr, reached bookmark) error {
+	c.reached = reached
 	note := commit[:]
 	for tip := range c.tips {
 		if len(note) > notedTips*chunk.AddrSize {
@@ -118,7 +147,11 @@ func (c *copier) note(ctx context.Context, commit chunk.Addr) error {
 		}
 		note = append(note, tip[:]...)
 	}
-	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: note}})
+	mark, err := cbor.Marshal(reached)
+	if err != nil {
+		return err
+	}
+	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: note, noteBookmark: mark}})
 }
 
 func (c *copier) entriesAfter(position reflog.Position) uint64 {
@@ -141,48 +174,78 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	if len(from) == 0 {
 		return false, errOutage // a load by hash that began now would go on once there is a source, in place of the copy
 	}
-	var s *Shipment
-	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial &&
-		!c.store.HasSavedStage() && !c.ofThePast
-	if isFirst {
-		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
-		s, _ = c.firstCopy(ctx, begin)
-	} else {
-		haves, err := c.haves(ctx)
-		if errors.Is(err, store.ErrCorrupt) { // a load by hash needs no refs, and a snapshot is about to replace them
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
-		haves = append(slices.Collect(maps.Keys(c.tips)), haves...)
-		s, _ = c.requestCopy(ctx, from[0], copyRequest{Wants: list(wants), Haves: list(haves)})
-	}
-	if s == nil {
-		return c.mayRetry(ctx), ctx.Err()
-	}
-	defer s.Release()
-	defer func() {
-		// Nobody else takes a later copy. A voter that has given its source up must not join that one's first copy again.
-		if !isFirst || ctx.Err() != nil && c.role() == status.Primary {
-			s.drop()
-		}
-	}()
-	c.commits, c.lastBig = 0, chunk.Addr{}
-	parts := &partReader{spool: s.spool}
-	if !isFirst {
-		parts.drop = s.drop
-	}
-	// A big commit that was saved half way must be finished first, which the next call does.
-	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.hasBegun(c.lastBig) {
+	request, err := c.request(ctx, wants)
+	if errors.Is(err, store.ErrCorrupt) { // a load by hash needs no refs, and a snapshot is about to replace them
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
-	if c.commits == 0 {
+	parts, err := c.ask(ctx, from[0], request)
+	if err != nil {
+		return c.mayRetry(ctx), ctx.Err()
+	}
+	c.advanced = false
+	err = c.takeCommits(ctx, parts)
+	isFull := errors.Is(err, syscall.ENOSPC)
+	// A voter that has given its source up must not join that one's copy again.
+	if ctx.Err() != nil && c.role() == status.Primary {
+		parts.isShared = false
+	}
+	parts.close(isFull || parts.hasOverflowed())
+	if c.advanced {
+		c.failures = 0
+	}
+	switch {
+	case isFull || ctx.Err() != nil:
+		return false, cmp.Or(err, ctx.Err())
+	case parts.isInterrupted():
+		return c.advanced || c.mayRetry(ctx), ctx.Err()
+	case err != nil && c.isSaved(c.begun): // the next call goes on with it
+		return false, err
+	}
+	// A shared copy may have been made long ago for another node, and it lacks the old commits that a relay keeps.
+	fallsShort := parts.isShared && (parts.seat.first.After+shortGap < head || len(c.lacking(wants)) > shortGap)
+	wasResumed, isComplete := request.After.Copy != 0, err == nil && parts.err == nil
+	if c.reached = (bookmark{}); !c.isSaved(c.begun) {
+		c.begun = chunk.Addr{}
+	}
+	if !c.advanced && !wasResumed {
 		return parts.err != nil && c.mayRetry(ctx), ctx.Err()
 	}
-	// The first copy may have been made long ago for another node, and it lacks the old commits that a relay keeps.
-	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
-	return parts.nextKind(ctx) != partEnd || fallsShort || len(wants) > maxListed, ctx.Err()
+	return !isComplete || fallsShort || len(wants) > maxListed, nil
+}
+
+// request is for a shared copy if the store is empty or was taking one, and otherwise for one of its own.
+func (c *copier) request(ctx context.Context, wants []chunk.Addr) (copyRequest, error) {
+	if len(c.reached.Place) > chunk.AddrSize && c.begun == c.reached.root() && !c.isSaved(c.begun) {
+		c.reached, c.begun = bookmark{}, chunk.Addr{} // the first chunks of that commit are gone
+	}
+	mayShare := !c.store.Keeps().Partial && !c.ofThePast
+	if mayShare && c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.HasSavedStage() {
+		return copyRequest{}, nil
+	}
+	list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
+	haves, err := c.haves(ctx)
+	request := copyRequest{Haves: list(append(slices.Collect(maps.Keys(c.tips)), haves...)), After: c.reached}
+	if !mayShare || c.reached.Copy == 0 {
+		request.Wants, request.After.Copy = list(wants), 0
+	}
+	return request, err
+}
+
+func (c *copier) ask(ctx context.Context, address string, request copyRequest) (_ *partReader, err error) {
+	begin := func(ctx context.Context) (seat, error) { return c.requestCopy(ctx, thisNode, address, request) }
+	var at seat
+	isShared := len(request.Wants) == 0
+	if isShared {
+		at, err = c.shareCopy(ctx, thisNode, request, begin)
+	} else {
+		at, err = begin(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newCopyReader(at, isShared, request.After), nil
 }
 
 // mayRetry pauses and returns true for the first few failures, since loading everything by hash would cost much more
@@ -196,22 +259,22 @@ func (c *copier) mayRetry(ctx context.Context) bool {
 func (c *copier) takeCommits(ctx context.Context, parts *partReader) (err error) {
 	for err == nil {
 		switch parts.nextKind(ctx) {
-		case partKey:
-			parts.take()
 		case partCommits:
-			err = c.takeSmallCommits(ctx, codec.NewReader(parts.take()))
-		case partRoots:
-			var root chunk.Addr
-			copy(root[:], parts.take())
-			err = c.takeBigCommit(ctx, root, parts)
-		default:
+			err = c.takeSmallCommits(ctx, parts)
+		case partRoots, partPlace:
+			err = c.takeBigCommit(ctx, parts)
+		case partEnd, 0:
 			return nil
+		default:
+			return outage("its source", codec.ErrMalformed)
 		}
 	}
 	return err
 }
 
-func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (err error) {
+func (c *copier) takeSmallCommits(ctx context.Context, parts *partReader) (err error) {
+	reached := parts.bookmark()
+	commits := codec.NewReader(parts.take())
 	var last chunk.Addr
 	for commits.More() && err == nil {
 		var root chunk.Addr
@@ -226,36 +289,118 @@ func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (e
 	if last.IsZero() {
 		return err
 	}
-	return cmp.Or(c.note(ctx, last), err)
+	if err == nil {
+		reached = parts.bookmark()
+	}
+	return cmp.Or(c.note(ctx, last, reached), err)
 }
 
-func (c *copier) hasBegun(commit chunk.Addr) bool { return len(c.store.SavedAmong(commit)) > 0 }
+func (c *copier) isSaved(commit chunk.Addr) bool { return len(c.store.SavedAmong(commit)) > 0 }
 
-// takeBigCommit stores one big commit from parts, and loads by hash whatever they do not bring. It leaves off the copy
-// if much of the commit is here already.
-func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
-	c.lastBig = root
-	if err := c.note(ctx, root); err != nil {
-		return err
+// takeBigCommit stores the commit that the next part begins or continues, and loads by hash whatever the parts do not
+// bring. It leaves off the copy if much of the commit is here already.
+func (c *copier) takeBigCommit(ctx context.Context, parts *partReader) (err error) {
+	began := parts.bookmark()
+	root := began.root()
+	if parts.isShared && len(c.lacking([]chunk.Addr{root})) == 0 {
+		return c.passOver(ctx, root, parts)
 	}
-	if c.hasBegun(root) {
+	isSaved := c.isSaved(root)
+	if isSaved && root != c.begun {
 		parts.leave()
+		if err := c.note(ctx, root, bookmark{}); err != nil {
+			return err
+		}
 		return c.finishSaved(ctx, []chunk.Addr{root})
 	}
-	parts.novelty = &novelty{x: c.Exchange}
-	lease, err := c.pullAndSave(ctx, c.store.NewStage(), []chunk.Addr{root}, parts)
-	if err == nil {
-		c.addCommit(ctx, root)
+	if err := c.note(ctx, root, began); err != nil {
+		return err
 	}
-	lease.Release()
+	var stage *store.Stage
+	if !isSaved {
+		stage = c.store.NewStage()
+	} else if stage, err = c.store.ResumeStage(ctx); err != nil {
+		return err
+	}
+	big := &bigCommit{copier: c, parts: parts, passed: began}
+	c.begun, parts.novelty = root, &novelty{x: c.Exchange}
+	lease, err := c.pullAndSave(ctx, stage, []chunk.Addr{root}, func(p *pull) error { return big.unpack(ctx, p) })
+	defer lease.Release()
+	switch {
+	case err == nil:
+		c.begun = chunk.Addr{}
+		c.addCommit(ctx, root)
+	case c.isSaved(root):
+		c.advanced = c.advanced || !began.covers(big.passed)
+		err = errors.Join(err, c.note(context.WithoutCancel(ctx), root, big.passed))
+	}
 	return err
+}
+
+// passOver skips a big commit that is present, as after a crash just beyond it, so that the node stays in a shared copy.
+func (c *copier) passOver(ctx context.Context, root chunk.Addr, parts *partReader) error {
+	for parts.take(); parts.nextKind(ctx) == partChunks || parts.nextKind(ctx) == partPlace; parts.take() {
+		c.watchdog.restart()
+	}
+	if parts.err != nil {
+		return nil
+	}
+	c.addCommit(ctx, root)
+	reached := parts.bookmark()
+	reached.Place = nil // that of the next commit
+	return c.note(ctx, root, reached)
+}
+
+// bigCommit unpacks one commit of a copy, which may span many volumes.
+type bigCommit struct {
+	*copier
+	parts *partReader
+	// passed is the latest place that the parts have named.
+	passed bookmark
+}
+
+// unpack saves the stage in each volume, since after a kill the node can rejoin only in one that its source still has.
+// It returns nil if the rest is better loaded by hash.
+func (b *bigCommit) unpack(ctx context.Context, p *pull) error {
+	for {
+		savedAt := time.Now()
+		untilSaveIsDue := func(ctx context.Context) bool {
+			for b.parts.nextKind(ctx) == partPlace {
+				if b.passed = b.parts.bookmark(); b.passed.Volume != b.reached.Volume || time.Since(savedAt) >= saveInterval {
+					return false
+				}
+				b.parts.take()
+			}
+			return b.parts.nextKind(ctx) == partChunks
+		}
+		b.parts.take()
+		switch err := b.unpackChunks(ctx, b.parts, untilSaveIsDue, p.stage, p.count); {
+		case errors.Is(err, errMostlyHere):
+			b.parts.leave()
+			return nil
+		case err != nil:
+			return err
+		case b.parts.isInterrupted():
+			return outage("its source", b.parts.err)
+		case b.parts.hasOverflowed():
+			b.parts.close(true)
+			return nil
+		case b.parts.nextKind(ctx) != partPlace:
+			return nil
+		}
+		if _, err := p.stage.Save(ctx); err != nil {
+			return err
+		}
+		if err := b.note(ctx, b.begun, b.passed); err != nil {
+			return err
+		}
+	}
 }
 
 // addCommit records a commit that has just been stored.
 func (c *copier) addCommit(ctx context.Context, root chunk.Addr) {
 	c.taken.Add(root)
-	c.tips[root] = true
-	c.commits++
+	c.tips[root], c.advanced = true, true
 	view := c.store.View()
 	defer view.Release()
 	data, _ := view.Get(ctx, root) // a parent that stays among the tips does no harm

@@ -1,10 +1,8 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -12,26 +10,58 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A copy is a shipment of many commits, which a node makes when a follower that is empty or far behind asks for it. All
-// empty nodes get the same one, the first copy, so it passes through empty relays and from sibling to sibling as a big
-// commit does.
+// A copy is a stream of many commits, which a node makes when a follower that is empty or far behind asks for it. It is
+// cut into volumes, each of which is a shipment. All empty nodes get the same copy, so it passes through empty relays and
+// from sibling to sibling as a big commit does.
+//
+// This file decides which copy a node gets. copymaker.go makes one, copyfetcher.go fetches one, series.go keeps the
+// volumes meanwhile, and copier.go stores the commits.
 
 // copyRequest asks for the commits that Wants reach and Haves do not. Both are addresses end to end. Without Wants it
-// asks for the first copy, which has all refs.
-type copyRequest struct{ Wants, Haves []byte }
+// asks for a shared copy, which has all refs.
+type copyRequest struct {
+	Wants, Haves []byte
+	// After is where an earlier copy broke off.
+	After bookmark
+	// Except names copies of which the caller has other volumes, and so cannot take these.
+	Except []uint64
+}
 
-const (
-	// maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
-	maxListed = 1 << 20
-	// maxPacking bounds the copies that a node makes at once.
-	maxPacking = 4
-)
+func (r copyRequest) history(wants []chunk.Addr) bundle.History {
+	return bundle.History{Wants: wants, Haves: addrsIn(r.Haves), From: addrsIn(r.After.Place)}
+}
 
-// maxCopyBytes bounds the spool of one copy. A longer history takes several. Only tests change it.
-var maxCopyBytes int64 = 4 << 30
+// maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
+const maxListed = 1 << 20
+
+// bookmark is a point up to which a node has stored a copy.
+type bookmark struct {
+	// Copy is zero unless that was shared. The node has all parts before Offset in Volume.
+	Copy, Volume uint64
+	Offset       int64
+	// Place is the body of the part there, if that begins or continues a big commit. A saved stage has the chunks of
+	// that commit so far.
+	Place []byte
+}
+
+// root is zero unless the bookmark is in a big commit.
+func (b bookmark) root() (root chunk.Addr) {
+	copy(root[:], b.Place)
+	return root
+}
+
+// covers reports whether a node at b has all that one at other has.
+func (b bookmark) covers(other bookmark) bool {
+	return b.Copy == other.Copy && cmp.Or(cmp.Compare(b.Volume, other.Volume), cmp.Compare(b.Offset, other.Offset)) >= 0
+}
+
+// seat is a taker's start in a copy.
+type seat struct {
+	*series
+	volume *Shipment
+}
 
 func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	conn.Limit = 2*maxListed*chunk.AddrSize + frameSize
@@ -39,60 +69,94 @@ func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	if err != nil {
 		return err
 	}
-	var s *Shipment
+	var at seat
 	if len(request.Wants) > 0 {
-		s, err = x.makeCopy(x.store.View(), addrsIn(request.Wants), addrsIn(request.Haves))
+		at, err = x.makeCopy(conn.Peer.Name, x.store.View(), request.history(addrsIn(request.Wants)))
 	} else {
-		s, err = x.firstCopy(ctx, x.provideFirstCopy)
+		if request.After.Copy == 0 { // every empty node may be given this one
+			request = copyRequest{Except: request.Except}
+		}
+		at, err = x.shareCopy(ctx, conn.Peer.Name, request, func(ctx context.Context) (seat, error) {
+			return x.provideSharedCopy(ctx, conn.Peer.Name, request)
+		})
 	}
 	if err != nil {
 		return err
 	}
-	defer s.Release()
-	return peer.SendValue(conn, kindHeader, s.Notice)
+	return peer.SendValue(conn, kindHeader, at.volume.Notice)
 }
 
-// firstCopy returns the first copy on this node, if that is in use or still current. Otherwise it gets a new one from
-// begin. The caller must release the result.
-func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*Shipment, error)) (*Shipment, error) {
+// shareCopy seats a taker in a copy on this node that meets its request. If there is none, it calls begin.
+func (x *Exchange) shareCopy(
+	ctx context.Context, taker string, request copyRequest, begin func(context.Context) (seat, error),
+) (seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallPatience)
 	defer cancel()
 	if err := x.depot.beginning.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return seat{}, err
 	}
 	defer x.depot.beginning.Release(1)
-	x.depot.mu.Lock()
-	s := x.depot.firstCopy
-	joinable := s != nil && s.life.Err() == nil && s.spool.extent().failure == nil &&
-		(s.holds > 0 || time.Since(s.idleAt) < time.Second || s.After >= x.store.Head().Position)
-	if joinable {
-		s.holds++
+	if at, found := x.depot.join(taker, request); found {
+		return at, nil
 	}
-	x.depot.mu.Unlock()
-	if joinable {
-		return s, nil
+	at, err := begin(ctx)
+	if err == nil {
+		x.depot.mu.Lock()
+		defer x.depot.mu.Unlock()
+		at.after = new(request.After)
 	}
-	s, err := begin(ctx)
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	x.depot.firstCopy = s
-	return s, err
+	return at, err
 }
 
-// provideFirstCopy makes a first copy. A relay that lacks most of the data requests one from its own source instead.
-func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
+// join prefers the copy that the taker was in.
+func (d *depot) join(taker string, request copyRequest) (_ seat, found bool) {
+	after := request.After
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c := d.copies[after.Copy]; c != nil && !slices.Contains(request.Except, after.Copy) {
+		if c.isWorthRejoining(taker, after.Volume) {
+			return seat{c, c.take(taker, after.Volume)}, true
+		}
+		c.takers.leave(taker, time.Now())
+		c.moved.Raise()
+	}
+	for id, c := range d.copies {
+		if c.goesOnAfter(after) && !slices.Contains(request.Except, id) {
+			return seat{c, c.take(taker, 0)}, true
+		}
+	}
+	return seat{}, false
+}
+
+// isWorthRejoining weighs that another node must fetch the volume from its start again. That pays only in a long copy
+// which has other takers.
+func (c *series) isWorthRejoining(taker string, volume uint64) bool {
+	isLong := c.volumes[len(c.volumes)-1].Volume > 1
+	return c.after != nil && !c.failed && c.volume(volume) != nil &&
+		(taker == thisNode || isLong && c.takers.includeOtherThan(taker, time.Now()))
+}
+
+// goesOnAfter reports whether a node at a bookmark can take the copy from its start. It must be in use or still current.
+func (c *series) goesOnAfter(b bookmark) bool {
+	return c.after != nil && b.covers(*c.after) && b.Copy != c.first.ID && !c.failed && c.volume(0) != nil &&
+		(c.takers.idleFor(time.Now()) < 2*aliveInterval || c.first.After >= c.x.store.Head().Position)
+}
+
+// provideSharedCopy makes a copy of all refs. A relay that lacks most of the data requests one from its own source
+// instead.
+func (x *Exchange) provideSharedCopy(ctx context.Context, taker string, request copyRequest) (seat, error) {
 	view := x.store.View()
 	present, err := view.Landmarks()
 	sources := x.sources.Load().addresses
 	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs
 	if err == nil && (x.role() != status.Relay || len(sources) == 0 || !lacksMost) {
-		return x.makeCopy(view, present, nil)
+		return x.makeCopy(taker, view, request.history(present))
 	}
 	view.Release()
 	if err != nil {
-		return nil, err
+		return seat{}, err
 	}
-	return x.requestCopy(ctx, sources[0], copyRequest{})
+	return x.requestCopy(ctx, taker, sources[0], request)
 }
 
 // lacking returns those of addrs that are not present in the store.
@@ -103,61 +167,4 @@ func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
 		present, _ := view.Has(addr)
 		return present
 	})
-}
-
-var errCopyIsFull = errors.New("the copy has reached its limit")
-
-// makeCopy starts making a copy from view, which it releases when it is done. The caller must release the result.
-func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipment, error) {
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	if x.life.Err() != nil || len(x.depot.shipments) >= maxShipments {
-		view.Release()
-		return nil, errors.New("it has no room for another shipment")
-	}
-	reference := bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}
-	s, _ := x.open(bundle.Notice{Reference: reference, IsCopy: true})
-	x.spawn(func() {
-		defer view.Release()
-		_ = s.produce(func(emit func(kind byte, body []byte) error) error { // the spool has the failure
-			if err := x.depot.packing.Acquire(s.life, 1); err != nil {
-				return err
-			}
-			defer x.depot.packing.Release(1)
-			history := bundle.History{Format: x.opts.Format, Wants: wants, Haves: haves, Stored: view.NewMarker(s.life)}
-			err := history.Pack(s.life, func(piece bundle.Piece) error {
-				if s.spool.extent().size > maxCopyBytes || x.store.SpoolsAreCrowded() {
-					return errCopyIsFull
-				}
-				return emit(byte(piece.Kind), piece.Body)
-			})
-			if errors.Is(err, errCopyIsFull) {
-				return emit(partCut, nil)
-			}
-			return err
-		})
-	})
-	return s, nil
-}
-
-// requestCopy starts fetching a copy from the node at address. The caller must release the result.
-func (x *Exchange) requestCopy(ctx context.Context, address string, request copyRequest) (*Shipment, error) {
-	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, copyService, request)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		x.stalls.note(sessionKey{address, bulkService.Name})
-	}
-	if err != nil {
-		return nil, err
-	}
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	if s := x.fetchShipment(notice, address); s != nil {
-		return s, nil
-	}
-	return nil, errGone
 }

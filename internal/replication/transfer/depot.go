@@ -45,7 +45,7 @@ type depot struct {
 	// arriving and arrived have a token for each shipment that is being unpacked. See maxUnloading.
 	arriving, arrived chan struct{}
 	packing           *semaphore.Weighted
-	// beginning is held while a first copy is looked up or begun, so that only one is made.
+	// beginning is held while a shared copy is looked up or begun, so that only one is made.
 	beginning *semaphore.Weighted
 
 	// mu also guards the fields of each Shipment that say so.
@@ -58,8 +58,8 @@ type depot struct {
 	sweeping bool
 	// wasPrompt says that the latest shipment was in soon after its entry.
 	wasPrompt bool
-	// firstCopy is the latest first copy, or nil.
-	firstCopy *Shipment
+	// copies are found by the ID of their first volume.
+	copies map[uint64]*series
 }
 
 // Shipment is the stream of one commit's chunks, as far as it has reached this node.
@@ -230,6 +230,11 @@ func (x *Exchange) sweep(diskIsFull bool) {
 	d, room := &x.depot, min(keptBytes, x.store.Room().Spare/keptShare)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, c := range d.copies {
+		if c.isUnwanted(diskIsFull, time.Now()) {
+			c.close()
+		}
+	}
 	wholeAt, oldest := x.store.WholeAt(), x.store.Oldest()
 	var loose int
 	var size int64

@@ -18,6 +18,9 @@ const siblingQueue = 25 * time.Millisecond
 // looksPerPatience is how often a detour reports to the upstream, and looks for a better source.
 const looksPerPatience = 4
 
+// volumesPerTrial spaces the trials in a copy. During each the upstream sends twice, and it may last half a volume.
+const volumesPerTrial = 64
+
 var errFellShort = errors.New("the sibling gave too little")
 
 // detour takes a shipment from siblings, on the referral of the upstream that would otherwise send it. It uses the
@@ -173,7 +176,7 @@ func (d *detour) takeFromSibling(ctx context.Context, place int) (err error) {
 		now := d.headway(sibling)
 		if now.at.Sub(timed.at) >= d.Patience {
 			d.x.siblings.gave(now.news-timed.news, now.at.Sub(timed.at))
-			if now.size < timed.upstreamHas && d.trialEnds.IsZero() {
+			if now.size < timed.upstreamHas && d.trialEnds.IsZero() && d.Volume%volumesPerTrial == 0 {
 				d.trialEnds = now.at.Add(d.Patience)
 			}
 			timed = now

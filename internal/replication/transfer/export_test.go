@@ -12,9 +12,9 @@ func ShortenPastPatience(t *testing.T, patience time.Duration) {
 	t.Cleanup(func() { pastPatience = usual })
 }
 
-// LimitCopies cuts each copy at so many bytes. The test must not run beside others.
+// LimitCopies ends each volume of a copy at so many bytes. The test must not run beside others.
 func LimitCopies(t *testing.T, bytes int64) {
-	usual := maxCopyBytes
-	maxCopyBytes = bytes
-	t.Cleanup(func() { maxCopyBytes = usual })
+	usual := volumeBytes
+	volumeBytes = bytes
+	t.Cleanup(func() { volumeBytes = usual })
 }

@@ -28,7 +28,8 @@ const (
 	partKey     = 3                    // the first part: the public key for the signatures
 	partEnd     = 4                    // the last part, with no body
 	partCommits = byte(bundle.Commits) // small commits of a copy, or detached bundles
-	partCut     = 6                    // a copy ends here, although there is more
+	partCut     = 6                    // the last part of a volume that another follows
+	partPlace   = byte(bundle.Place)   // how far a big commit of a copy has come
 )
 
 // part is an encoded part. It is at least partHeader bytes long.

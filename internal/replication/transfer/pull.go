@@ -119,14 +119,14 @@ func (f fetcher) resume(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	return f.pullAndSave(ctx, stage, roots, nil)
 }
 
-// pullAndSave is a pull that saves its stage if it fails, and closes it. It begins with the chunks that are next in
-// parts, which may be nil.
+// pullAndSave is a pull that saves its stage if it fails, and closes it. Before it loads anything it calls unpack, unless
+// that is nil, to put chunks in the stage.
 func (f fetcher) pullAndSave(
-	ctx context.Context, stage *store.Stage, roots []chunk.Addr, parts *partReader,
+	ctx context.Context, stage *store.Stage, roots []chunk.Addr, unpack func(*pull) error,
 ) (*store.Lease, error) {
 	defer stage.Close()
 	p := &pull{fetcher: f, stage: stage, resumable: true}
-	lease, err := p.finish(ctx, roots, parts)
+	lease, err := p.finish(ctx, roots, unpack)
 	switch {
 	case err == nil:
 	case IsOwnFault(err):
@@ -141,13 +141,11 @@ func (f fetcher) pullAndSave(
 	return lease, err
 }
 
-func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+func (p *pull) finish(ctx context.Context, roots []chunk.Addr, unpack func(*pull) error) (*store.Lease, error) {
 	p.began = time.Now()
 	defer p.nearby.add(p.stage)()
-	if parts != nil {
-		if err := p.unpackChunks(ctx, parts, p.stage, p.took); errors.Is(err, errMostlyHere) {
-			parts.leave()
-		} else if err != nil {
+	if unpack != nil {
+		if err := unpack(p); err != nil {
 			return nil, err
 		}
 	}
@@ -169,12 +167,17 @@ func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader
 	return nil, ctx.Err()
 }
 
-// took counts bytes that have reached the stage, and saves the stage if that is due.
-func (p *pull) took(ctx context.Context, bytes int) error {
+// count is told of bytes that have reached the stage.
+func (p *pull) count(bytes int) {
 	p.progress.note(p.pulled.Add(uint64(bytes)), false)
 	p.watchdog.restart()
-	last, now := p.saved.Load(), int64(time.Since(p.began))
-	p.worked.Store(now)
+	p.worked.Store(int64(time.Since(p.began)))
+}
+
+// took is count, and also saves the stage if that is due.
+func (p *pull) took(ctx context.Context, bytes int) error {
+	p.count(bytes)
+	last, now := p.saved.Load(), p.worked.Load()
 	if !p.resumable || time.Duration(now-last) < saveInterval || !p.saved.CompareAndSwap(last, now) {
 		return nil
 	}

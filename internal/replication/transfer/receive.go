@@ -190,12 +190,13 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 }
 
 // hasStalled reports whether a follower should leave a source that has given nothing for so long. Until its entry has
-// come, a commit may still be in the making. A copy may wait for its turn to be made.
+// come, a commit may still be in the making. A copy may wait for its turn to be made, and a later volume for
+// slower takers.
 func (s *Shipment) hasStalled(source *session, idle time.Duration) bool {
 	switch {
 	case idle < stallPatience || s.x.role() == status.Primary || !s.IsCopy && s.landedPosition() == 0:
 		return false
-	case idle < longestStall && s.IsCopy:
+	case idle < longestStall && s.IsCopy, idle < longestStall+longestWait && s.Volume > 0 && !s.spool.begun.Load():
 		return false
 	}
 	return s.x.stalls.haveOther(s.x.sources.Load().addresses, source.sessionKey) || idle >= longestStall && !s.IsCopy

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"crypto/ed25519"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -41,14 +40,11 @@ func emitRoots(emit func(kind byte, body []byte) error, roots []chunk.Addr) erro
 // part.
 func (s *Shipment) produce(write func(emit func(kind byte, body []byte) error) error) (err error) {
 	defer func() { s.spool.end(err) }()
-	key, secret, err := ed25519.GenerateKey(nil)
+	secret, err := s.spool.addKey()
 	if err != nil {
 		return err
 	}
 	emit := func(kind byte, body []byte) error { return s.spool.add(secret, kind, body) }
-	if err := emit(partKey, key); err != nil {
-		return err
-	}
 	if err := write(emit); err != nil {
 		return err
 	}

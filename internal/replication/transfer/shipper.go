@@ -116,6 +116,10 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	case kindReached:
 		r := codec.NewReader(body)
 		return sh.detour(r.Uint64(), int64(r.Uint64()))
+	case kindTaking:
+		r := codec.NewReader(body)
+		sh.depot.hearTaker(sh.peer.Name, r.Uint64(), r.Uint64())
+		return nil
 	case kindWant:
 		request, err := peer.Decode[want](body)
 		if err != nil || request.Offset < 0 {

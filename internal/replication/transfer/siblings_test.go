@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
@@ -44,6 +44,7 @@ type family struct {
 	entrances []entrance
 	graph     *chunktest.Graph
 	commit    chunktest.Commit
+	disks     map[string]*faultyDisk
 }
 
 type replica struct {
@@ -58,7 +59,7 @@ type entrance struct {
 }
 
 func newFamily(t *testing.T) *family {
-	f := &family{T: t, cluster: peertest.NewCluster(t), graph: chunktest.NewGraph(1)}
+	f := &family{T: t, cluster: peertest.NewCluster(t), graph: chunktest.NewGraph(1), disks: map[string]*faultyDisk{}}
 	f.commit = f.graph.Tree(chunktest.Shape{Depth: 3, Fanout: 14, LeafSize: 2000})
 	f.upstream = f.exchange("upstream", status.Primary, "")
 	listener, uplink := f.listen()
@@ -75,8 +76,11 @@ func newFamily(t *testing.T) *family {
 }
 
 func (f *family) exchange(name string, role status.Role, siblingAddress string) *Exchange {
+	if f.disks[name] == nil {
+		f.disks[name] = newFaultyDisk(vfs.NewCrashableMem())
+	}
 	st, err := store.Open(store.Options{
-		Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: chunktest.Format{},
+		Dir: "data", FS: f.disks[name], Cluster: "test", Format: chunktest.Format{},
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f, err)

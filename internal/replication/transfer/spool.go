@@ -36,6 +36,8 @@ type spool struct {
 	// ended is closed when no more will come, and failure then says why, unless the shipment is complete.
 	ended   chan struct{}
 	failure error
+	// isCut says that it is a complete volume of a copy, and not the last.
+	isCut bool
 	// readers are woken whenever there is more to read, or the spool has ended.
 	readers []chan<- struct{}
 }
@@ -45,6 +47,15 @@ func newSpool(disk *store.Spool) *spool { return &spool{disk: disk, ended: make(
 // ownPacksAfter is the size from which the rest of a commit is spooled into pack files, which the store can adopt
 // without copying.
 const ownPacksAfter = 2 << 20
+
+// addKey begins a spool at its origin with a new public key, and returns the secret for the other parts.
+func (sp *spool) addKey() (ed25519.PrivateKey, error) {
+	key, secret, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return secret, sp.add(secret, partKey, key)
+}
 
 // add signs and appends a new part. Only the shipment's origin calls it.
 func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
@@ -66,7 +77,7 @@ func (sp *spool) take(offset int64, p part) error {
 		return nil
 	}
 	sp.commitBytes += len(p)
-	if p.kind() != partChunks {
+	if p.kind() != partChunks && p.kind() != partPlace {
 		sp.commitBytes = 0
 	}
 	_ = sp.write(p, sp.commitBytes > ownPacksAfter)
@@ -90,7 +101,7 @@ func (sp *spool) write(p part, hasRecords bool) error {
 		sp.key = slices.Clone(p.body())
 	}
 	sp.size += int64(len(p))
-	if p.kind() == partEnd {
+	if sp.isCut = p.kind() == partCut; sp.isCut || p.kind() == partEnd {
 		sp.endLocked(nil)
 	}
 	sp.wakeReaders()
@@ -144,6 +155,7 @@ type extent struct {
 	size    int64
 	ended   bool
 	failure error
+	isCut   bool
 }
 
 func (sp *spool) extent() extent {
@@ -152,7 +164,7 @@ func (sp *spool) extent() extent {
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return extent{sp.size, parallel.IsClosed(sp.ended), sp.failure}
+	return extent{sp.size, parallel.IsClosed(sp.ended), sp.failure, sp.isCut}
 }
 
 // await returns once there is a part at offset, or the spool has ended.

@@ -3,7 +3,7 @@
 //
 // A shipment is a stream of chunks, mostly as deltas, that its origin encodes once. Every node passes the bytes on as
 // they come, so it crosses the whole tree in the time of the slowest link. A big commit is pushed as one, and a node
-// that is empty or far behind asks for one, which is called a copy.
+// that is empty or far behind asks for a series of them, which is called a copy.
 //
 // A load asks for chunks by hash. It serves queries on a node that lacks data, repairs, and whatever a shipment did not
 // bring. A node that lacks a chunk asks its own source, so loads also pass through the tree.
@@ -90,7 +90,7 @@ func New(opts Options) *Exchange {
 	x.life, x.end = context.WithCancel(context.Background())
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
-	x.depot.shipments = map[uint64]*Shipment{}
+	x.depot.shipments, x.depot.copies = map[uint64]*Shipment{}, map[uint64]*series{}
 	x.siblings.began, x.siblings.shunned = time.Now(), map[string]backoff.Backoff{}
 	x.sources.Store(newSources(nil, Ways{}))
 	if x.role() != status.Primary {

@@ -167,9 +167,6 @@ func (s *Shipment) takePlace(ctx context.Context) (chan struct{}, error) {
 // unpack puts the chunks of a commit's shipment in a stage.
 func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chunk.Addr, err error) {
 	parts := &partReader{spool: s.spool}
-	if parts.nextKind(ctx) == partKey {
-		parts.take()
-	}
 	for parts.nextKind(ctx) == partRoots {
 		roots = append(roots, addrsIn(parts.take())...)
 	}
@@ -181,69 +178,26 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 			}
 		}
 	}
-	if err := s.x.unpackChunks(ctx, parts, stage, func(context.Context, int) error { return nil }); err != nil {
+	more := func(ctx context.Context) bool { return parts.nextKind(ctx) == partChunks }
+	if err := s.x.unpackChunks(ctx, parts, more, stage, func(int) {}); err != nil {
 		return nil, err
 	}
 	return roots, parts.err
 }
 
-// partReader reads the parts of a spool in order, as they come.
-type partReader struct {
-	spool  *spool
-	offset int64
-	next   part
-	// err is why the parts have ended early.
-	err error
-	// novelty, which may be nil, is shown the chunks that are unpacked.
-	novelty *novelty
-	// drop, which may be nil, stops the parts from coming.
-	drop func()
-}
-
-// leave ends the parts early, since the rest is not worth taking.
-func (r *partReader) leave() {
-	r.err = errMostlyHere
-	if r.drop != nil {
-		r.drop()
-	}
-}
-
-// nextKind waits for the next part. It returns zero if there is none.
-func (r *partReader) nextKind(ctx context.Context) byte {
-	if r.next == nil && r.err == nil {
-		now, err := r.spool.await(ctx, r.offset)
-		if r.offset < now.size {
-			r.next, err = r.spool.read(r.offset, nil)
-		} else if now.failure != nil {
-			err = outage("its source", now.failure)
-		}
-		r.err = err
-	}
-	if r.next == nil || r.err != nil {
-		return 0
-	}
-	return r.next.kind()
-}
-
-// take returns the body of the part that nextKind has found.
-func (r *partReader) take() []byte {
-	p := r.next
-	r.next, r.offset = nil, r.offset+int64(len(p))
-	return p.body()
-}
-
-// unpackChunks unpacks into stage the parts of kind partChunks that come next, and tells took the size of each. It
+// unpackChunks unpacks into stage parts for as long as more finds one of kind partChunks, and tells took their sizes. It
 // leaves one processor free for the log and for queries.
 func (x *Exchange) unpackChunks(
-	ctx context.Context, parts *partReader, stage *store.Stage, took func(context.Context, int) error,
+	ctx context.Context, parts *partReader, more func(context.Context) bool, stage *store.Stage, took func(int),
 ) error {
 	unpackers, ctx := errgroup.WithContext(ctx)
 	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
-	for ctx.Err() == nil && parts.nextKind(ctx) == partChunks {
-		at := parts.offset + partHeader
+	for ctx.Err() == nil && more(ctx) {
+		from, at := parts.spool.disk, parts.offset+partHeader
 		body := parts.take()
 		unpackers.Go(func() error {
-			return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at, parts.novelty), took(ctx, len(body)))
+			defer took(len(body))
+			return x.unpackPart(ctx, stage, body, from, at, parts.novelty)
 		})
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
