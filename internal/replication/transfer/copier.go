@@ -26,6 +26,8 @@ const (
 	shortGap = 256
 	// A store with fewer chunks than nearlyEmpty takes a shared copy.
 	nearlyEmpty = 1024
+	// So does one that has replayed up to shortLog entries, as an empty node does, if they brought under replayedChunks.
+	shortLog, replayedChunks = 32, 32 << 10
 	// noteCopied names the store's note with the latest commit of an unfinished copy, which may not be whole yet, and
 	// then the copier's tips. noteBookmark has its bookmark, as CBOR. After an interruption the node goes on from there.
 	noteCopied   = "transfer.copied"
@@ -65,7 +67,8 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	unfinished := c.recall()
 	wholeAt := c.store.WholeAt()
 	// A load by hash needs room for every version of a chunk at once, so where that has failed a copy may fit.
-	if c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap || c.loadOverflowed.Load() {
+	if c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap || c.loadOverflowed.Load() ||
+		c.hasOnlyReplayed() || c.reached.Copy != 0 {
 		if err := c.takeCopies(ctx, roots, unfinished); err != nil {
 			return nil, err
 		}
@@ -80,6 +83,14 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 		return nil, err
 	}
 	return lease, nil
+}
+
+// hasOnlyReplayed reports whether a new follower has met a big commit in a short log. Its gap is short too, but may hold
+// all the data, which its siblings then lack as well.
+func (x *Exchange) hasOnlyReplayed() bool {
+	wholeAt := x.store.WholeAt()
+	return x.beganEmpty && wholeAt > 0 && wholeAt < shortLog && x.store.HasGap() &&
+		!x.store.Keeps().Partial && x.store.Stats().Chunks < replayedChunks
 }
 
 // recall reads the notes of an interrupted copy, and returns those of its commits that are not whole.
@@ -221,7 +232,8 @@ func (c *copier) request(ctx context.Context, wants []chunk.Addr) (copyRequest, 
 		c.reached, c.begun = bookmark{}, chunk.Addr{} // the first chunks of that commit are gone
 	}
 	mayShare := !c.store.Keeps().Partial && !c.ofThePast
-	if mayShare && c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.HasSavedStage() {
+	isEmpty := c.store.Stats().Chunks < nearlyEmpty || c.hasOnlyReplayed()
+	if mayShare && isEmpty && c.store.Note(noteCopied) == nil && !c.store.HasSavedStage() {
 		return copyRequest{}, nil
 	}
 	list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }

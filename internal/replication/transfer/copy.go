@@ -148,7 +148,8 @@ func (x *Exchange) provideSharedCopy(ctx context.Context, taker string, request 
 	view := x.store.View()
 	present, err := view.Landmarks()
 	sources := x.sources.Load().addresses
-	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs
+	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs ||
+		x.hasOnlyReplayed()
 	if err == nil && (x.role() != status.Relay || len(sources) == 0 || !lacksMost) {
 		return x.makeCopy(taker, view, request.history(present))
 	}

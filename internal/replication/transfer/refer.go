@@ -37,7 +37,11 @@ func expectedSize(notice bundle.Notice) int64 {
 	return cmp.Or(notice.Size, unknownSize)
 }
 
-func (s sibling) isNear() bool { return s.RoundTrip < nearTrip }
+// isNear allows for a queue in a copy. Replicas ask for that as they start, when they have measured their round trips only
+// once, and the first of them have filled the upstream's link.
+func (s sibling) isNear(forCopy bool) bool {
+	return s.RoundTrip < nearTrip || forCopy && s.RoundTrip < nearTrip+siblingQueue
+}
 
 // inOrder is the order in which callers are pushed a shipment, and so get their places. Every shipment has the same.
 func inOrder(a, b *shipper) int { return cmp.Compare(a.sibling.Address, b.sibling.Address) }
@@ -47,10 +51,11 @@ func (s *Shipment) refer(to sibling) referral {
 	if !to.shares(s.Notice) {
 		return referral{}
 	}
-	tree, planned := s.fanOuts[to.isNear()]
+	near := to.isNear(s.IsCopy)
+	tree, planned := s.fanOuts[near]
 	if !planned {
-		tree = s.planFanOut(to.isNear())
-		s.fanOuts[to.isNear()] = tree
+		tree = s.planFanOut(near)
+		s.fanOuts[near] = tree
 	}
 	if tree == nil {
 		return referral{}
@@ -63,7 +68,7 @@ func (s *Shipment) planFanOut(near bool) *fanOut {
 	var longest time.Duration
 	hosts := map[string]bool{}
 	for _, sh := range s.x.depot.watchers {
-		if r := sh.sibling; r.shares(s.Notice) && r.isNear() == near {
+		if r := sh.sibling; r.shares(s.Notice) && r.isNear(s.IsCopy) == near {
 			replicas, longest, hosts[hostOf(r.Address)] = replicas+1, max(longest, r.RoundTrip), true
 		}
 	}

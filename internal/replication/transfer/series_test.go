@@ -387,3 +387,27 @@ func TestTheWindowOfACopyWaitsForATakerOnlySoLong(t *testing.T) {
 	require.Equal(t, time.Hour, waited(thisNode, false))
 	require.False(t, all.allow(0, keptVolumes+2, now), "nobody is near that volume")
 }
+
+func TestReplicasThatHaveReplayedAShortLogShareACopy(t *testing.T) {
+	c := &longCopy{family: newFamily(t)}
+	c.complete()
+	first := c.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 40, LeafSize: 10})
+	require.Greater(t, len(first.Chunks), nearlyEmpty)
+	replayed := []store.Batch{
+		{Record: c.branchAt("small", first), Chunks: first.Chunks}, {Record: c.branchAt("b", c.commit), MayLack: true},
+	}
+	c.head = c.commit.Root
+	for _, made := range c.commit.Chunks {
+		c.size += len(chunk.Pack(made.Data))
+	}
+	c.pause()
+	for _, r := range c.replicas {
+		for _, batch := range replayed {
+			require.NoError(t, r.store.Apply(t.Context(), batch))
+		}
+		c.fills = append(c.fills, c.fill(r.Exchange))
+	}
+	c.awaitAll(0)
+	c.goOn()
+	require.Less(t, c.finish(), familySize/2.0)
+}

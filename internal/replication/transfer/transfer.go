@@ -47,6 +47,8 @@ type Options struct {
 type Exchange struct {
 	opts  Options
 	store *store.Store
+	// beganEmpty says that the store had no entry when this process started.
+	beganEmpty bool
 	// life ends at Close, which then waits for tasks.
 	life  context.Context
 	end   context.CancelFunc
@@ -86,6 +88,7 @@ type Exchange struct {
 // New returns an Exchange without sources, which must be closed before its store.
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
+	x.beganEmpty = x.store != nil && x.store.Head().Position == 0
 	x.obtaining = semaphore.NewWeighted(1)
 	x.life, x.end = context.WithCancel(context.Background())
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
