@@ -17,6 +17,8 @@ import (
 type History struct {
 	Format       chunk.Format
 	Wants, Haves []chunk.Addr
+	// Edge has more commits that the receiver has, as FindEdge gives them. Unlike Haves, their ancestors are not read.
+	Edge []chunk.Addr
 	// From, unless it is empty, is a Place of an earlier stream. This one then begins there, with the rest of that commit.
 	From []chunk.Addr
 	// Stored is the sender's store, in which every chunk counts as new until it is marked. Wants and Haves that it

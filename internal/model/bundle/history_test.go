@@ -39,6 +39,15 @@ func (r *receiver) unpack(packed []byte) {
 	}
 }
 
+func (r *receiver) had(commits []chunk.Addr) (had []chunk.Addr, _ error) {
+	for _, commit := range commits {
+		if r.chunks[commit] != nil {
+			had = append(had, commit)
+		}
+	}
+	return had, nil
+}
+
 func (r *receiver) requireWhole() {
 	for _, addr := range r.pending {
 		require.NotNil(r, r.chunks[addr])
@@ -98,6 +107,11 @@ func TestEveryPrefixOfAHistoryIsWhole(t *testing.T) {
 		require.NoError(t, err)
 		stored := bundletest.Commit(nil, nil, all).Fresh
 		history := bundle.History{Format: chunktest.Format{}, Wants: wants, Haves: haves, Stored: stored}
+		if seed%2 == 1 {
+			history.Edge, err = history.FindEdge(t.Context(), r.had)
+			require.NoError(t, err)
+			history.Haves, history.Stored = nil, bundletest.Commit(nil, nil, all).Fresh
+		}
 		require.NoError(t, history.Pack(t.Context(), r.take))
 		r.requireWhole()
 		needed, err := chunktest.Walk(t.Context(), r, append(wants, haves...)...)

@@ -92,7 +92,7 @@ func (h History) markHad(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return markAll(ctx, h.Stored, h.Edge)
 }
 
 func markAll(ctx context.Context, stored Fresh, addrs []chunk.Addr) error {
@@ -147,6 +147,8 @@ func (w *commitWalker) walk(ctx context.Context, root item, from []chunk.Addr) (
 			from = nil
 		case len(from) > 0 && w.skipTo(from[0], rest):
 			from = from[1:]
+		case len(w.way) > 1 && w.mayLieBehindEdge(next):
+			w.todo = w.todo[:rest]
 		default:
 			from, err = nil, cmp.Or(ctx.Err(), w.visit(next, w.way))
 		}
@@ -174,4 +176,10 @@ func (w *commitWalker) skipTo(child chunk.Addr, floor int) (found bool) {
 		}
 	}
 	return false
+}
+
+// mayLieBehindEdge reports whether a chunk in a commit's tree is another commit, which the receiver probably has. To
+// send it would be to send all its history. In the rare case that the receiver lacks it, that must load it by hash.
+func (h History) mayLieBehindEdge(it item) bool {
+	return len(h.Edge) > 0 && it.Data != nil && len(h.Format.Parents(it.Data)) > 0
 }

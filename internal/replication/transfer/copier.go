@@ -185,7 +185,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	if len(from) == 0 {
 		return false, errOutage // a load by hash that began now would go on once there is a source, in place of the copy
 	}
-	request, err := c.request(ctx, wants)
+	request, err := c.request(wants)
 	if errors.Is(err, store.ErrCorrupt) { // a load by hash needs no refs, and a snapshot is about to replace them
 		return false, nil
 	} else if err != nil {
@@ -227,7 +227,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 }
 
 // request is for a shared copy if the store is empty or was taking one, and otherwise for one of its own.
-func (c *copier) request(ctx context.Context, wants []chunk.Addr) (copyRequest, error) {
+func (c *copier) request(wants []chunk.Addr) (copyRequest, error) {
 	if len(c.reached.Place) > chunk.AddrSize && c.begun == c.reached.root() && !c.isSaved(c.begun) {
 		c.reached, c.begun = bookmark{}, chunk.Addr{} // the first chunks of that commit are gone
 	}
@@ -237,7 +237,9 @@ func (c *copier) request(ctx context.Context, wants []chunk.Addr) (copyRequest, 
 		return copyRequest{}, nil
 	}
 	list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
-	haves, err := c.haves(ctx)
+	view := c.store.View()
+	defer view.Release()
+	haves, err := view.Landmarks()
 	request := copyRequest{Haves: list(append(slices.Collect(maps.Keys(c.tips)), haves...)), After: c.reached}
 	if !mayShare || c.reached.Copy == 0 {
 		request.Wants, request.After.Copy = list(wants), 0
@@ -291,7 +293,7 @@ func (c *copier) takeSmallCommits(ctx context.Context, parts *partReader) (err e
 	for commits.More() && err == nil {
 		var root chunk.Addr
 		packed := commits.Bytes()
-		if root, err = c.applyBundle(ctx, packed); err == nil {
+		if root, err = c.storeSmallCommit(ctx, packed); err == nil {
 			c.addCommit(ctx, root)
 			c.progress.add(uint64(len(packed)))
 			c.watchdog.restart()
@@ -305,6 +307,21 @@ func (c *copier) takeSmallCommits(ctx context.Context, parts *partReader) (err e
 		reached = parts.bookmark()
 	}
 	return cmp.Or(c.note(ctx, last, reached), err)
+}
+
+// storeSmallCommit loads by hash any chunks that the source wrongly took this node to have.
+func (c *copier) storeSmallCommit(ctx context.Context, packed []byte) (chunk.Addr, error) {
+	root, err := c.applyBundle(ctx, packed)
+	missing, isMissing := errors.AsType[*chunk.MissingError](err)
+	if !isMissing || root.IsZero() {
+		return root, err
+	}
+	lease, err := c.pull(ctx, missing.Addrs, nil)
+	if err != nil {
+		return root, err
+	}
+	defer lease.Release()
+	return c.applyBundle(ctx, packed)
 }
 
 func (c *copier) isSaved(commit chunk.Addr) bool { return len(c.store.SavedAmong(commit)) > 0 }

@@ -29,10 +29,6 @@ type copyRequest struct {
 	Except []uint64
 }
 
-func (r copyRequest) history(wants []chunk.Addr) bundle.History {
-	return bundle.History{Wants: wants, Haves: addrsIn(r.Haves), From: addrsIn(r.After.Place)}
-}
-
 // maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
 const maxListed = 1 << 20
 
@@ -71,7 +67,7 @@ func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	}
 	var at seat
 	if len(request.Wants) > 0 {
-		at, err = x.makeCopy(conn.Peer.Name, x.store.View(), request.history(addrsIn(request.Wants)))
+		at, err = x.makeOwnCopy(ctx, conn, request)
 	} else {
 		if request.After.Copy == 0 { // every empty node may be given this one
 			request = copyRequest{Except: request.Except}
@@ -151,21 +147,24 @@ func (x *Exchange) provideSharedCopy(ctx context.Context, taker string, request 
 	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs ||
 		x.hasOnlyReplayed()
 	if err == nil && (x.role() != status.Relay || len(sources) == 0 || !lacksMost) {
-		return x.makeCopy(taker, view, request.history(present))
+		history := bundle.History{Wants: present, Haves: addrsIn(request.Haves), From: addrsIn(request.After.Place)}
+		return x.makeCopy(taker, view, history)
 	}
 	view.Release()
 	if err != nil {
 		return seat{}, err
 	}
-	return x.requestCopy(ctx, taker, sources[0], request)
+	return fetcher{Exchange: x}.requestCopy(ctx, taker, sources[0], request)
 }
 
 // lacking returns those of addrs that are not present in the store.
-func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
+func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr { return x.sift(addrs, false) }
+
+func (x *Exchange) sift(addrs []chunk.Addr, keepPresent bool) []chunk.Addr {
 	view := x.store.View()
 	defer view.Release()
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
 		present, _ := view.Has(addr)
-		return present
+		return present != keepPresent
 	})
 }

@@ -14,23 +14,23 @@ import (
 )
 
 // requestCopy starts fetching a copy from the node at address.
-func (x *Exchange) requestCopy(ctx context.Context, taker, address string, request copyRequest) (seat, error) {
-	request.Except = append(x.depot.soundCopies(), request.Except...)
-	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, copyService, request)
+func (f fetcher) requestCopy(ctx context.Context, taker, address string, request copyRequest) (seat, error) {
+	request.Except = append(f.depot.soundCopies(), request.Except...)
+	conn, err := dialAndAsk(ctx, f.opts.Credentials, address, copyService, request)
 	if err != nil {
 		return seat{}, err
 	}
 	defer conn.Close()
-	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
+	notice, err := f.awaitNotice(conn)
 	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		x.stalls.note(sessionKey{address, bulkService.Name})
+		f.stalls.note(sessionKey{address, bulkService.Name})
 	}
 	if err != nil {
 		return seat{}, err
 	} else if !notice.IsCopy || notice.ID == 0 {
 		return seat{}, fmt.Errorf("notice of a copy: %w", codec.ErrMalformed)
 	}
-	return x.openSeries(taker, notice, func(c *series) error { return c.fetch(address) })
+	return f.openSeries(taker, notice, func(c *series) error { return c.fetch(address) })
 }
 
 func (d *depot) soundCopies() (ids []uint64) {
@@ -42,6 +42,25 @@ func (d *depot) soundCopies() (ids []uint64) {
 		}
 	}
 	return ids
+}
+
+// awaitNotice tells the source of a copy which commits this node has, for as long as that asks.
+func (f fetcher) awaitNotice(conn *peer.Conn) (notice bundle.Notice, _ error) {
+	for {
+		kind, body, err := conn.Receive()
+		switch {
+		case err != nil:
+			return notice, err
+		case kind == kindHeader:
+			return peer.Decode[bundle.Notice](body)
+		case kind != kindData:
+			return notice, conn.Unexpected(kind)
+		}
+		f.watchdog.restart()
+		if err := conn.Send(kindData, appendAddrs(nil, f.sift(addrsIn(body), true))); err != nil {
+			return notice, err
+		}
+	}
 }
 
 // fetch downloads one volume after another.

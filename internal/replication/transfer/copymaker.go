@@ -1,11 +1,14 @@
 package transfer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -19,6 +22,24 @@ const (
 // volumeBytes is where a volume ends. Each costs its takers a round trip and a sync. Only tests change it.
 var volumeBytes int64 = 500 << 20
 
+// makeOwnCopy starts a copy for one caller, once it has learned from that where its commits end.
+func (x *Exchange) makeOwnCopy(ctx context.Context, conn *peer.Conn, request copyRequest) (seat, error) {
+	view, wants := x.store.View(), addrsIn(request.Wants)
+	search := bundle.History{Format: x.opts.Format, Wants: wants, Haves: addrsIn(request.Haves), Stored: view.NewMarker(ctx)}
+	edge, err := search.FindEdge(ctx, func(commits []chunk.Addr) ([]chunk.Addr, error) {
+		if err := conn.Send(kindData, appendAddrs(nil, commits)); err != nil {
+			return nil, err
+		}
+		_, had, err := conn.Receive()
+		return addrsIn(had), err
+	})
+	if err != nil {
+		view.Release()
+		return seat{}, err
+	}
+	return x.makeCopy(conn.Peer.Name, view, bundle.History{Wants: wants, Edge: edge, From: addrsIn(request.After.Place)})
+}
+
 // makeCopy starts making a copy from view, which it releases when it is done.
 func (x *Exchange) makeCopy(taker string, view *store.View, history bundle.History) (seat, error) {
 	reference := bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}
@@ -27,11 +48,11 @@ func (x *Exchange) makeCopy(taker string, view *store.View, history bundle.Histo
 		x.depot.mu.Lock()
 		c.viewTakenAt = time.Now()
 		x.depot.mu.Unlock()
-		history.Format, history.Stored = x.opts.Format, view.NewMarker(c.life)
 		w := &volumeWriter{series: c}
 		if err := w.begin(); err != nil {
 			return err
 		}
+		history.Format, history.Stored = x.opts.Format, view.NewMarker(c.life)
 		if err := history.Pack(c.life, w.write); err != nil {
 			w.givePlaceUp()
 			return err
