@@ -37,6 +37,9 @@ The copier of 81774e5b was older than several fixes, and reading it beside them 
 | The source's disk is full, and the copy's view holds files that a collection would free | They are held until the last taker ends, which may be hours | The copy is given up after a minute, and its takers share another |
 | The notes are those of an earlier release | | They have no bookmark. A saved commit is finished by hash, and an unsaved one begins again |
 
+One mistake was made on the way. The copier finished the commit at its bookmark even if nothing of it was saved, so a full relay went on asking for an import that had been deleted.
+`TestAFullRelayTriesAgainOnceItNeedsLess` found that. A full disk now also clears the bookmark.
+
 ## Sharing under faults
 
 `TestALongCopyIsShared` has eight replicas and about 20 or 40 volumes of 80 kB. Each fault strikes between two volumes and within one, in one big commit and in 700 small ones.

@@ -106,10 +106,15 @@ func (c *copier) recall() (unfinished []chunk.Addr) {
 	}
 	reached, err := peer.Decode[bookmark](c.store.Note(noteBookmark))
 	wasCollected := slices.ContainsFunc(unfinished, func(commit chunk.Addr) bool { return commit != reached.root() })
-	if err == nil && len(copied) > 0 && !wasCollected { // earlier releases wrote no bookmark
-		if c.reached = reached; len(unfinished) > 0 {
-			c.begun = reached.root()
-		}
+	switch {
+	case err != nil || len(copied) == 0 || wasCollected: // earlier releases wrote no bookmark
+	case len(unfinished) == 0:
+		c.reached = reached
+	case c.isSaved(reached.root()):
+		c.reached, c.begun = reached, reached.root()
+	case len(reached.Place) == chunk.AddrSize: // none of that commit is here, and it may no longer be wanted
+		reached.Place = nil
+		c.reached = reached
 	}
 	return unfinished
 }
@@ -133,7 +138,9 @@ func (c *copier) takeCopies(ctx context.Context, roots, unfinished []chunk.Addr)
 		}
 	}
 	if errors.Is(err, syscall.ENOSPC) {
-		err = errors.Join(err, c.store.DropSavedStage(ctx))
+		// The next copy has only what is wanted by then, which may fit.
+		forget := store.Batch{Notes: map[string][]byte{noteBookmark: nil}}
+		err = errors.Join(err, c.store.DropSavedStage(ctx), c.store.Apply(ctx, forget))
 	}
 	return err
 }

@@ -334,6 +334,20 @@ func TestACopyThatAnEarlierReleaseLeftGoesOnWithoutABookmark(t *testing.T) {
 	}
 }
 
+func TestABookmarkBringsNoUnsavedCommitThatIsNoLongerWanted(t *testing.T) {
+	f := newFamily(t)
+	f.add(nil)
+	r, wanted := f.replicas[0], f.graph.Tree(chunktest.Shape{LeafSize: 10})
+	require.NoError(t, f.upstream.store.Apply(t.Context(), store.Batch{Chunks: f.commit.Chunks}))
+	f.branchAt("b", wanted)
+	interrupted := &copier{fetcher: fetcher{Exchange: r.Exchange}}
+	require.NoError(t, interrupted.note(t.Context(), f.commit.Root, bookmark{Copy: 1, Place: f.commit.Root[:]}))
+
+	_, err := r.Fill(t.Context(), []chunk.Addr{wanted.Root})
+	require.NoError(t, err)
+	require.EqualValues(t, len(wanted.Chunks), r.store.Stats().Chunks)
+}
+
 func TestALostCopyGoesOnFromBothSidesOfAMerge(t *testing.T) {
 	f := newFamily(t)
 	f.complete()
