@@ -25,6 +25,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [borrowing-an-upstream](borrowing-an-upstream.md): following another relay while one's own is dead or late
 - [first-copy](first-copy.md): the speed of a first copy, and an import beside small edits
 - [resuming-a-copy](resuming-a-copy.md): keeping what an interrupted copy has fetched
+- [a-copy-in-volumes](a-copy-in-volumes.md): sharing a copy of any size, and going on within a big commit
+- [the-edge-of-a-history](the-edge-of-a-history.md): finding what a node has without reading all its history
 - [restarts-holds-and-twins](restarts-holds-and-twins.md): why a start renews no hold and raises no duplicate
 - [copying-in-one-order](copying-in-one-order.md): why the tiers of an empty tree did not overlap
 - [a-copy-is-a-replay](a-copy-is-a-replay.md): copies as streams of deltas, closing a gap under writes, and writing a commit once
