@@ -40,6 +40,29 @@ The copier of 81774e5b was older than several fixes, and reading it beside them 
 One mistake was made on the way. The copier finished the commit at its bookmark even if nothing of it was saved, so a full relay went on asking for an import that had been deleted.
 `TestAFullRelayTriesAgainOnceItNeedsLess` found that. A full disk now also clears the bookmark.
 
+## Figures
+
+Three alternating runs on an idle machine with 32 cores, of e9cc2ec0 and of the tree with volumes. That tree had other changes too, but none to how a copy travels.
+To stand for a copy just over 4 GiB, the first row had both limits lowered: the old cut to 48 MiB, and a volume to 6 MiB.
+
+| `relaychain-check bench --primaries 1 --relays 1 --two-upstreams 0`, and | Before | Now |
+|---|--:|--:|
+| `--scenario empty-replicas --replicas 40 --branches 100 --data 56MB --node-rate 50Mbit`: seconds until all are whole | 51.0, 49.8, 45.2 | **22.1, 16.4, 20.9** |
+| The same, over one link's 9.1 s | 5.6, 5.5, 5.0 | 2.4, 1.8, 2.3 |
+| The same, seconds to the first query | 1.1, 1.1, 1.1 | 2.5, 1.8, 2.2 |
+| `--scenario new-replica --replicas 1 --branches 10 --history 40 --data 600MB`, with the real limits: MB/s | 298, 316, 325 | 309, 303, 311 |
+
+Only a ninth of that copy lay beyond the old cut, and the old time grows by 40 links' worth of each further byte. **The target of 1.5 is not shown.** Each volume must run down the whole chain of 40,
+and these last a second where real ones last many; that is a guess at the rest, and was not traced. Nor was the later first query. No copy of over 4 GiB was run. One replica's copy carries 0.05% more bytes.
+
+## Sharing after a short log
+
+An empty node replays a log of up to 32 entries. When it meets a big commit there, whose shipment is long gone, its gap is short, so it loaded that by hash, and alone.
+It now takes the shared copy if this process began empty, is whole only within those entries, and has under 32,768 chunks. It takes those few again.
+[The other options](unreleased/81774e5b/the-stages-of-a-copy.md#sharing-after-a-short-log) were not built.
+
+Six replicas, `--branches 5 --data 10MB --node-rate 20Mbit`, one run each on four busy cores: the relay sent 63 MB in 23.4 s before, and 13 MB in 7.8 s now.
+
 ## Sharing under faults
 
 `TestALongCopyIsShared` has eight replicas and about 20 or 40 volumes of 80 kB. Each fault strikes between two volumes and within one, in one big commit and in 700 small ones.
@@ -56,6 +79,7 @@ These are the ranges of two runs on four busy cores.
 
 - A source holds one view, and a bit for each chunk, for as long as its takers need. Before, that ended after 4 GiB.
 - A replica keeps up to eight volumes for its siblings. Those of a big commit are the store's own packs, and take no more room.
+- A taker saves its stage in each volume, and each save syncs all the packs of that commit so far. That was not timed for terabytes.
 - A taker that dies holds the others up for five seconds or more, if they get eight volumes ahead within the ten seconds until it is forgotten.
 
 ## Left

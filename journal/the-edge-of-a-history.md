@@ -19,8 +19,8 @@ Only the last was built.
 | The receiver walks, by hash | A round trip for each commit |
 | **The source walks from the wants, and asks** | Exact, and knows nothing of the format |
 
-The source reads 512 commits, and twice as many in each further round. It first asks only about those with no parent in the round: a node that has a commit
-has its ancestors, so if it lacks these it lacks all. A plain line of commits so costs one address and one round trip a round, and 216,000 take nine rounds.
+The source reads 512 commits, and twice as many in each further round, up to 16,384 so that a cold disk answers within a connection's patience. It first asks only about those with no parent in the round: a node that has a commit
+has its ancestors, so if it lacks these it lacks all. A plain line of commits so costs one address and one round trip a round, and 216,000 take 18 rounds.
 
 ## What nearly went wrong
 
@@ -30,7 +30,7 @@ whole with all its history. So a commit inside a tree is now left out. The recei
 ## Figures
 
 `go test ./internal/replication/transfer -run CatchingUpReads -v -old-commits N`: 316 new commits, some on branches from the middle and the start of
-history. Single runs on two busy cores, with tiny commits in memory, so the times are rough and kind to the old walk.
+history. Single runs of 81774e5b on two busy cores, with tiny commits in memory, so the times are rough and kind to the old walk.
 
 | Commits that the node has | 10,000 | 100,000 | 1,000,000 |
 |---|--:|--:|--:|
@@ -39,4 +39,11 @@ history. Single runs on two busy cores, with tiny commits in memory, so the time
 | Milliseconds, before | 22 | 230 | 3,200 |
 | Now | 15 | 11 | 20 |
 
-Both ends still look at all refs.
+On today's code, with 10,000, the source read 10,314 commits before and 959 now, in 75 and 53 ms on busy cores, and sent 34 kB either way.
+
+The search also finds common history after a rewrite. So it replaced the list of the 1st, 2nd, 4th and so on of the ancestors that a node named for that case.
+
+## What it costs
+
+A node's own copy begins only after the search, which reads once each commit that the node lacks, and costs at least one more round trip. A shared copy that goes on from a bookmark
+still reads all that its takers have. Both ends still look at all refs.
