@@ -70,3 +70,5 @@ These come from independent, model-run tests of the fixes.
 - In overload [a merge outgrows a record](a-short-turn-on-a-busy-trunk.md#what-is-left), and the commits behind it then land one by one.
 - The check against rivals gives up after 25 ms of wall time, so on starved cores small transactions hold the turn through a round.
 - The first check of an unsealed table is a third slower for its [notebook](a-notebook-of-checks.md), and Dolt's first push onto a sealed table costs one whole check.
+- 40 empty replicas take 1.8 to 2.4 times one copy's time with tiny [volumes](a-copy-in-volumes.md), and the rest is not traced. No copy of over 4 GiB has been run, and [the parallel stages of a copy](unreleased/81774e5b/the-stages-of-a-copy.md) are not ported.
+- Listing all columns is quadratic in go-mysql-server's `SchemaForTable`: a third of 1.4 s at 2,000 tables.
