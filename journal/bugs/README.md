@@ -1307,6 +1307,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A big write that races others on its branch stops every follower](references-after-signposts-stop-followers.md) |
 | 2 | fixed | [After a comment that begins with `/*/`, code for a later MySQL is run](slash-comment-hides-versions.md) |
 | 2 | fixed | [A spoilt bundle in a relay's log stops a follower that keeps only some refs](spoilt-bundle-stops-follower.md) |
+| 2 | fixed | [A merge on a connection with a loose bound on staleness misses confirmed writes](stale-merge-misses-confirmed-writes.md) |
 | 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
 | 3 | fixed | [A write that changes nothing makes a commit](a-seal-alone-makes-a-commit.md) |
 | 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |

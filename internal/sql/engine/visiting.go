@@ -9,14 +9,20 @@ import (
 // acceptsWrites reports whether the node is a follower that takes writes now.
 func (e *Engine) acceptsWrites() bool { return e.uplink != nil && e.uplink.Accepting() }
 
-// writesFromHere reports whether the first view of a follower's transaction is the base of this statement's write, and
-// whether it may be that of a later one. It must then be the latest, as it is on a voter. The commit would catch a row that
-// has changed, but a statement that is refused, or finds nothing to change, has no commit.
+// mayWriteOnOldView reports whether the node takes writes, and gives this session the latest view only when asked to. A
+// voter does so once the session has a bound on staleness of its own.
+func (r rules) mayWriteOnOldView() bool {
+	return r.s.engine.acceptsWrites() || r.s.engine.uplink == nil && r.s.settings.maxStaleness != 0
+}
+
+// writesFromHere reports whether the first view of such a transaction is the base of this statement's write, and whether
+// it may be that of a later one. It must then be the latest. The commit would catch a row that has changed, but not what
+// a merge's source has gained, and a statement that is refused, or finds nothing to change, has no commit.
 //
 // The later views of READ COMMITTED are the follower's own, or each statement would take a round trip.
 func (r rules) writesFromHere() (now, later bool) {
 	s := r.s
-	if !s.engine.acceptsWrites() || s.tx == nil || s.tx.Started() {
+	if !r.mayWriteOnOldView() || s.tx == nil || s.tx.Started() {
 		return false, false
 	}
 	opensTransaction := s.spansStatements() && !s.current.incidental

@@ -109,3 +109,49 @@ func TestAStaleNodeReadsCommitsByHashAndNoRef(t *testing.T) {
 	age.Store(0)
 	require.Equal(t, "11", c.ask("SELECT MIN(v) FROM t"), "an outdated view does not outlive its statement")
 }
+
+// cutOffVoter has just regained its majority. A read that allows it still gets the view from before.
+type cutOffVoter struct {
+	repo.Node
+	before repo.View
+}
+
+type sharedView struct{ repo.View }
+
+func (sharedView) Release() {}
+
+func (n cutOffVoter) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.MaxStaleness > 0 && !need.Latest && need.MinPosition <= n.before.Head().Position {
+		return sharedView{n.before}, nil
+	}
+	return n.Node.Read(ctx, need)
+}
+
+func TestALooseBoundOnStalenessHidesNothingFromAWrite(t *testing.T) {
+	const source = "SELECT v FROM t WHERE id = 1"
+	for _, write := range []struct{ statement, check, want string }{
+		{"CALL dolt_merge('side')", source, "12"},
+		{"CALL dolt_merge('--no-ff', 'side')", source, "12"},
+		{"CALL dolt_merge('--squash', 'side')", source, "12"},
+		{"CALL dolt_merge('idle')", source, "13"},
+		{"CALL dolt_branch('-D', 'late')", "SELECT COUNT(*) FROM dolt_branches WHERE name = 'late'", "0"},
+		{"UPDATE `db/side`.t SET v = 14 WHERE v = 12", "SELECT v FROM `db/side`.t WHERE id = 1", "14"},
+	} {
+		for _, autocommit := range []string{"0", "1"} {
+			node := newNode(t)
+			other := serve(t, Options{Node: node}).withTable()
+			other.must("CALL dolt_branch('side')", "CALL dolt_branch('idle')", "UPDATE `db/side`.t SET v = 11 WHERE id = 1")
+			before, err := node.Read(t.Context(), repo.Need{})
+			require.NoError(t, err)
+			t.Cleanup(before.Release)
+			other.must("UPDATE `db/side`.t SET v = 12 WHERE id = 1", "UPDATE `db/idle`.t SET v = 13 WHERE id = 1",
+				"CALL dolt_branch('late')")
+
+			c := serve(t, Options{Node: cutOffVoter{node, before}}).connect("db")
+			c.must("SET @@relaychain_max_staleness = '10m'")
+			c.expect("SELECT v FROM `db/side`.t WHERE id = 1", "11")
+			c.must("SET autocommit = "+autocommit, write.statement, "COMMIT")
+			require.Equal(t, write.want, other.ask(write.check), "%s, autocommit %s", write.statement, autocommit)
+		}
+	}
+}
