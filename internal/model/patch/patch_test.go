@@ -216,7 +216,10 @@ func TestAPatchCannotSwellPastItsBudget(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	short, long := sample(f)
-	for _, c := range []change{short, long} {
+	random := rand.New(rand.NewPCG(7, 1))
+	points := newOrigin(f, town(random, 40)).edit(f, town(random, 2)) // so few that the patch is not compressed
+	maps.Copy(long.all, points.all)
+	for _, c := range []change{short, long, points} {
 		f.Add(codec.NewReader(c.pack(f)[2:]).Bytes())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
