@@ -1331,6 +1331,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A spatial index is listed as BTREE](spatial-index-is-listed-as-btree.md) |
 | 3 | fixed | [A join on a spatial relation ignores the index](spatial-join-ignores-index.md) |
 | 3 | fixed | [A relay whose dials to the voters are dropped holds hundreds of sockets](standbys-pile-up-sockets.md) |
+| 3 | fixed | [The tests of summaries do not wait for the summarizer](test-outruns-the-summarizer.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -20,12 +21,23 @@ type summarizedVoter struct {
 	repo.Sequencer
 	reads   atomic.Int64
 	awaited atomic.Uint64
-	waits   parallel.Signal
+	changed parallel.Signal
+
+	mu sync.Mutex
+	// newest is the highest position that a released view was asked for, and releases counts those views.
+	newest   reflog.Position
+	releases int
 }
 
 type meteredChunks struct {
 	repo.View
-	reads *atomic.Int64
+	reads    *atomic.Int64
+	released func()
+}
+
+func (m meteredChunks) Release() {
+	m.View.Release()
+	m.released()
 }
 
 func (m meteredChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
@@ -35,12 +47,32 @@ func (m meteredChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error)
 
 func (v *summarizedVoter) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
 	view, err := v.Sequencer.Applied(ctx, atLeast)
-	return meteredLog{meteredChunks{view, &v.reads}, &v.reads}, err
+	return meteredLog{meteredChunks{view, &v.reads, func() { v.countRelease(atLeast) }}, &v.reads}, err
+}
+
+func (v *summarizedVoter) countRelease(position reflog.Position) {
+	defer v.changed.Raise()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if position > v.newest {
+		v.newest, v.releases = position, 0
+	}
+	if position == v.newest {
+		v.releases++
+	}
+}
+
+// hasSummarized reports whether the log's reader waits beyond head, and both it and the summarizer are done with the last
+// whole window.
+func (v *summarizedVoter) hasSummarized(head reflog.Position) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.awaited.Load() > uint64(head) && v.releases >= 2
 }
 
 func (v *summarizedVoter) Await(ctx context.Context, position reflog.Position) error {
 	v.awaited.Store(uint64(position))
-	v.waits.Raise()
+	v.changed.Raise()
 	defer v.awaited.Store(0)
 	return v.Sequencer.Await(ctx, position)
 }
@@ -49,7 +81,7 @@ func (v *summarizedVoter) catchUp(t *testing.T) {
 	view, err := v.Sequencer.Applied(t.Context(), 0)
 	require.NoError(t, err)
 	defer view.Release()
-	for next := v.waits.Next(); v.awaited.Load() <= uint64(view.Head().Position); next = v.waits.Next() {
+	for next := v.changed.Next(); !v.hasSummarized(view.Head().Position); next = v.changed.Next() {
 		require.NoError(t, parallel.Await(t.Context(), next))
 	}
 }
