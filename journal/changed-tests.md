@@ -834,5 +834,11 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `merges.txt`, "both sides drop the same column and gain none" | It copied the dropped column into an older one, which clashes since the rule covers backfills | Demanded. It asserts that clash, and a case with ordinary edits asserts the merge |
 | `TestUnrelatedCommitsAreReadOnceAtMost`, `TestTheLeaderChecksATransactionThatItHasFarOvertaken` | They run without summaries | As strict: they test the fallback, at the same limits |
 | `TestBadFlagsAreNamed`; the changesets of `TestOrdinaryDatabasesDoTheSameWork` | `--replicas 0` has another message; they are a test of their own, with PostGIS | As strict. It skips without PostGIS, as it did without PostgreSQL |
-| The volumes of `test/faults` | They attach their loop device by `losetup` | Judged by its author alone. No assertion changed. `mount -o loop` asks every loop device of the machine, and one that was stuck hung all tests of power loss |
+| The volumes of `test/faults` | They attach their loop device by `losetup` | As strict. No assertion changed. `mount -o loop` asks every loop device of the machine, and one that was stuck hung all tests of power loss |
 | `TestARelayIsBackOnItsShortCutSoonAfterAnyTrouble`, which is new | Its loss begins after the relay has joined; it lost a replica | The first is fair, since TCP never loses a request whole. **The second shrank the workload around [a real shortfall](bugs/pause-outlasts-its-trouble.md),** which is a known issue |
+| `TestAnOvertakenMergeEndsAsOneThatBeganLater`, `TestAMergeWhoseSourceHasMovedStillBuildsOnACommitUnderWay`, `TestAMergeSendsNoRowOfEitherParentAgain` | A merge may have [its source as it read it](merging-a-moving-source.md) | Demanded, with the same seeds and exact comparisons. The first moves its source only forwards; a new test has the rewrites. No checker's rule changed |
+| `catchUp`, for the tests of summaries | It waits for the summarizer, and not for the log's reader | It failed on busy cores once those were two. No limit changed |
+| The crew's test of a thread's cores; the store's `tinyLimits`; the fixtures of patches | They follow the new crew, use many lanes, and pass lineages on | As strict. A new test packs each change with and without lineages |
+| The plan of a spatial `OR`; the scanner's fuzz test; the log's test of dates | It must use the index; it knows lists and comments; it sets committers' dates | As strict or stricter |
+| `publishing.txt`, against that of 81774e5b | It compares only the start of messages | Weaker there. `TestAPartnerReachesOnlyPublications` holds the whole default message |
+| The planted bug of no far couriers | It edits the line where that choice now is | The same three tests must catch it |

@@ -56,6 +56,9 @@ These come from independent, model-run tests of the fixes.
 - The newest commits by date still cost a walk over those of Dolt and of earlier releases, and blame is linear in the commits. See [long histories](long-histories.md).
 - A follower's first generated key of a table reads the head of every branch, one by one where it reads through. The voter could do that for it.
 - `wal.Log.startSegment` holds its lock across two syncs, and the leader's watch of its room waits for that.
+- A promotion accepts a merge in its unapplied log if [the check of its source](merging-a-moving-source.md) meets a commit that the node has lost. If the group had refused that merge, because a reset raced it, the node
+  would make an entry that the group never had, and refuse that branch's later writes in the same tail. That was only read. An exact cure needs the verdict to follow from the log alone.
+- Abandoned transactions fill the cache of nodes with trees that were built ahead: 2.4 GB after 6,000 with the default cache, and then no more.
 
 ## Leads for speed
 
