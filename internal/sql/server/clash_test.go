@@ -184,6 +184,22 @@ func TestALoneClientSeldomReserves(t *testing.T) {
 }
 
 // Earlier releases knew only the counters of names, as they are still stored, and the ceilings in the log.
+func TestARenamedTableGoesOnAboveTheValuesOfOtherNodes(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must("CREATE TABLE a (id INT PRIMARY KEY AUTO_INCREMENT)", "INSERT INTO a () VALUES (), (), ()")
+		c.must("INSERT INTO a () VALUES ()") // which leaves this node some values
+		other := serve(t, Options{Node: node}).connect("db")
+		other.must("BEGIN", "INSERT INTO a () VALUES ()", "ROLLBACK")
+		if lost {
+			node.LoseCounters()
+		}
+		c.must("RENAME TABLE a TO b", "INSERT INTO b () VALUES ()")
+		c.expect("SELECT MAX(id) > "+other.ask("SELECT LAST_INSERT_ID()")+" FROM b", "1")
+	}
+}
+
 func TestARenamedTableGoesOnAboveTheCounterOfItsFormerName(t *testing.T) {
 	for _, lost := range []bool{false, true} {
 		node := newNode(t)

@@ -29,7 +29,7 @@ type Counters interface {
 	Skip(table string, next uint64)
 	// Peek gives the value that would probably be drawn next, or zero.
 	Peek(table string) uint64
-	// PassOn is Peek for a table that takes another name. A follower asks a voter, and may fail.
+	// PassOn is above every value that any node has given, for a table that takes another name.
 	PassOn(ctx context.Context, table string) (uint64, error)
 	// Restart is told of a new table, which may count from 1 if no branch has one of its name.
 	Restart(ctx context.Context, table string) error

@@ -353,7 +353,22 @@ func (c counters) Peek(table string) uint64 {
 	return max(s.next, counter.Next)
 }
 
-func (c counters) PassOn(_ context.Context, table string) (uint64, error) { return c.Peek(table), nil }
+// PassOn goes by this node's own range only if that is the last to have been reserved.
+func (c counters) PassOn(ctx context.Context, table string) (uint64, error) {
+	view, err := c.tx.viewForDraw(ctx) // so that this voter knows of the others' ranges
+	if err != nil {
+		return 0, err
+	}
+	view.Release()
+	s, counter := c.lock(table)
+	own, isLast := s.next, counter.Era != 0 && s.end == counter.Next
+	s.mu.Unlock()
+	if isLast {
+		return own, nil
+	}
+	next, err := c.nextOf(ctx, table)
+	return max(own, next), err
+}
 
 // Restart drops the counter of a name that no branch uses any more. The branches are read after the counter, so a table
 // that has drawn from it is among them, or was dropped.

@@ -100,8 +100,11 @@ func (t guestTx) do(ctx context.Context, e errand) (response, error) {
 		first, life, err := counters{t.Tx, e.Draw.Database}.lend(ctx, *e.Draw)
 		return response{Drawn: &first, Life: life}, err
 	case e.PassOn != nil:
-		next := counters{t.Tx, e.PassOn.Database}.Peek(e.PassOn.Table)
-		return response{Drawn: &next}, t.requireWriter(e.PassOn.Database)
+		if err := t.requireWriter(e.PassOn.Database); err != nil {
+			return response{}, err
+		}
+		next, err := counters{t.Tx, e.PassOn.Database}.PassOn(ctx, e.PassOn.Table)
+		return response{Drawn: &next}, err
 	case e.Find != nil:
 		present, err := t.view.Has(*e.Find)
 		return response{Lacks: !present}, err
