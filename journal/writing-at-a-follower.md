@@ -50,7 +50,8 @@ That needs no login round trip, and lets sessions share a pool of connections. T
 
 The voter builds its own proposal from the branches and tags of the one that it is sent (`ingest.Vet`), and holds new rows and commits to the rules
 of a push. It leaves out one check of a push: that a
-limited user brings the chunks which that user may not read. An honest follower has applied the rights, and a dishonest one has all chunks anyway.
+limited user brings the chunks which that user may not read. It also leaves out [checks that may go by the time zone](bugs/follower-refuses-rows-of-another-zone.md).
+An honest follower has applied the rights, and a dishonest one has all chunks anyway.
 
 One connection carries one errand at a time. So a big commit holds up no other, and turns and locks end with their connection. A session's
 writes take the connection of its turn or locks. Otherwise writers that wait for a turn could fill the pool, and keep out its holder.

@@ -1335,3 +1335,5 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |
+| 2 | fixed | [A renamed table generates values again that another node has given](rename-repeats-other-nodes-values.md) |
+| 3 | fixed | [A follower refuses rows that keep a check in their writer's time zone](follower-refuses-rows-of-another-zone.md) |

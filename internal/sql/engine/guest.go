@@ -27,7 +27,7 @@ type guest struct {
 
 // NewGuest returns a guest whose subjects must all be ended.
 func (e *Engine) NewGuest() access.Guest {
-	rules := vcs.Rules{CheckMoves: pushcheck.WithLandmarks, CheckEdit: pushcheck.CheckEdit}
+	rules := vcs.Rules{CheckMoves: pushcheck.CheckMoves, CheckEdit: pushcheck.CheckEdit}
 	return &guest{engine: e, changes: e.repo.NewGuest(rules), locks: e.newKeptLocks(namedlock.Holder{})}
 }
 

@@ -37,7 +37,9 @@ func (p push) checkConstraintsOf(ctx context.Context, bases []chunk.Addr, root c
 		if breaches, err = p.gainedBreaches(ctx, bases[i], root, name); err != nil {
 			return err
 		}
-		checks = slices.DeleteFunc(checks, func(c serial.Check) bool { return breaches[c.Expression].Gained <= 0 })
+		checks = slices.DeleteFunc(checks, func(c serial.Check) bool {
+			return breaches[c.Expression].Gained <= 0 || p.anyZone && breaches[c.Expression].OnlyInUTC
+		})
 	}
 	if len(checks) == 0 {
 		return nil

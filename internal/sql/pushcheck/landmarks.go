@@ -7,21 +7,28 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
 // WithLandmarks is Check that also refuses a new commit, under a branch or a tag, which falsely calls itself routine.
 // Dolt makes none such.
 func WithLandmarks(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error {
-	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}, had: had}
+	return push{store: storeOf(chunks), had: had}.checkWithLandmarks(ctx, updates)
+}
+
+// CheckMoves is WithLandmarks for what a follower sends.
+func CheckMoves(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error {
+	return push{store: storeOf(chunks), had: had, anyZone: true}.checkWithLandmarks(ctx, updates)
+}
+
+func (p push) checkWithLandmarks(ctx context.Context, updates []reflog.Update) error {
 	checked := map[chunk.Addr]bool{}
 	for _, target := range (&reflog.Proposal{Updates: updates}).Targets() {
 		if err := p.checkLandmarks(ctx, target, checked); err != nil {
 			return err
 		}
 	}
-	return Check(ctx, chunks, had, updates)
+	return p.check(ctx, updates)
 }
 
 func (p push) checkLandmarks(ctx context.Context, target chunk.Addr, checked map[chunk.Addr]bool) error {

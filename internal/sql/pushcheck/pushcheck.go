@@ -29,7 +29,10 @@ const cacheBytes = 4 << 20
 // Check fails with reflog.ErrInvalid if the updates must be refused. What a ref had before is never held against it. Nor
 // is, for a new ref, what it takes from the commits that the cluster has, which had tells.
 func Check(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error {
-	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}, had: had}
+	return push{store: storeOf(chunks), had: had}.check(ctx, updates)
+}
+
+func (p push) check(ctx context.Context, updates []reflog.Update) error {
 	checked := make(map[[2]chunk.Addr]bool)
 	for _, u := range updates {
 		move := [2]chunk.Addr{u.Expect.Target, u.Target}
@@ -48,9 +51,9 @@ func Check(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool,
 	return nil
 }
 
-// CheckEdit is Check for a root value that is to follow another, in a commit that has yet to be made.
+// CheckEdit is CheckMoves for a root value that is to follow another, in a commit that has yet to be made.
 func CheckEdit(ctx context.Context, chunks chunk.Getter, base, root chunk.Addr) error {
-	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}}
+	p := push{store: storeOf(chunks), anyZone: true}
 	if _, err := commit.LoadRoot(ctx, p.source(), root); err != nil {
 		return err
 	}
@@ -60,6 +63,13 @@ func CheckEdit(ctx context.Context, chunks chunk.Getter, base, root chunk.Addr) 
 type push struct {
 	store table.Store
 	had   func(chunk.Addr) (bool, error)
+	// anyZone is for rows that our SQL has written on a follower. Their writers may have been in any time zones, so a check
+	// that goes by the zone is not held against them.
+	anyZone bool
+}
+
+func storeOf(chunks chunk.Getter) table.Store {
+	return table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}
 }
 
 func (p push) source() tree.Source { return tree.Source{Chunks: p.store.Chunks} }

@@ -44,6 +44,7 @@ func TestAtAFollower(t *testing.T) {
 		TestNoValueIsGivenTwice,
 		TestALostCounterRepeatsNoValueThatNoBranchHas,
 		TestARenamedTableGoesOnAboveTheCounterOfItsFormerName,
+		TestARenamedTableGoesOnAboveTheValuesOfOtherNodes,
 		TestACounterComesBackFromAnyLeapsAndRepeatsNoValue,
 		TestAnOpenTransactionPassesOverKeysThatAnotherNodeHasStoredSince,
 		TestAFirstRunUsesUpNeitherKeysNorBytes,
@@ -89,6 +90,24 @@ func TestARenameAtAFollowerRepeatsNoValueOfAnotherNode(t *testing.T) {
 	c := voter.follower().connect("db")
 	c.must("RENAME TABLE n TO m", "INSERT INTO m VALUES (NULL)")
 	c.expect("SELECT id FROM m", "3")
+}
+
+func TestAFollowerTakesRowsThatKeepACheckInTheirWritersZone(t *testing.T) {
+	for _, tc := range []struct{ columns, value string }{
+		{"v TIMESTAMP, CHECK (HOUR(v) = 9)", "'2024-01-01 09:00:00'"},
+		{"v TIMESTAMP, hours INT AS (HOUR(v)) VIRTUAL, CHECK (hours = 9)", "'2024-01-01 09:00:00'"},
+		{"v BIGINT, CHECK (HOUR(FROM_UNIXTIME(v)) = 9)", "60"},
+		{"v DATETIME, CHECK (UNIX_TIMESTAMP(v) % 86400 = 0)", "'2024-01-01 09:00:00'"},
+		{"v DATETIME, CHECK (v = '2024-01-01 00:00:00+00:00')", "'2024-01-01 09:00:00'"},
+	} {
+		t.Run(tc.columns, func(t *testing.T) {
+			c := serveAt(t, Options{Node: newNode(t)}).follower().withTable()
+			c.must("SET time_zone = '+09:00'", "CREATE TABLE shifts ("+tc.columns+")")
+			c.must("INSERT INTO shifts (v) VALUES (" + tc.value + "), (" + tc.value + ")")
+			c.must("SET time_zone = '+00:00'", "RENAME TABLE shifts TO past", "DROP TABLE past", "CALL dolt_revert('HEAD')")
+			c.expect("SELECT COUNT(*) FROM past", "2")
+		})
+	}
 }
 
 // unanswered is a guest whose answer to the next write is lost, before or after it does the errand.

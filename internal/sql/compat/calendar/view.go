@@ -16,6 +16,8 @@ type View struct {
 	zone atomic.Pointer[time.Location]
 	// readSecondPass is set once the statement has read a time that only its mark tells from an earlier one.
 	readSecondPass atomic.Bool
+	// assumedUTC is set when the zone is needed, and none was set.
+	assumedUTC atomic.Bool
 }
 
 var (
@@ -44,11 +46,19 @@ func (v *View) StartStatement() { v.readSecondPass.Store(false) }
 
 // Zone is the session's.
 func (v *View) Zone() *time.Location {
-	if v == nil || v.zone.Load() == nil {
+	if v == nil {
 		return time.UTC
+	} else if zone := v.zone.Load(); zone != nil {
+		return zone
 	}
-	return v.zone.Load()
+	if !v.assumedUTC.Load() {
+		v.assumedUTC.Store(true)
+	}
+	return time.UTC
 }
+
+// AssumedUTC reports whether anything has needed the zone of a view that has none, since the last call.
+func (v *View) AssumedUTC() bool { return v.assumedUTC.Swap(false) }
 
 // IsUTC reports that the view changes nothing.
 func (v *View) IsUTC() bool { return v.Zone() == time.UTC }
