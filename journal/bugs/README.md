@@ -1337,3 +1337,4 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |
 | 2 | fixed | [A renamed table generates values again that another node has given](rename-repeats-other-nodes-values.md) |
 | 3 | fixed | [A follower refuses rows that keep a check in their writer's time zone](follower-refuses-rows-of-another-zone.md) |
+| 2 | fixed | [A follower that keeps nothing waits for each branch before its first generated key](followers-first-key-waits-for-each-branch.md) |

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"reflect"
 	"runtime"
 	"strings"
@@ -108,6 +109,26 @@ func TestAFollowerTakesRowsThatKeepACheckInTheirWritersZone(t *testing.T) {
 			c.expect("SELECT COUNT(*) FROM past", "2")
 		})
 	}
+}
+
+func TestAFollowersFirstKeyDoesNotWaitForEachBranch(t *testing.T) {
+	node := newNode(t)
+	voter := serveAt(t, Options{Node: node})
+	c := voter.withTable()
+	c.must("CREATE TABLE n (id INT PRIMARY KEY AUTO_INCREMENT)")
+	const branches = 40
+	for i := range branches {
+		c.must(fmt.Sprintf("CALL dolt_checkout('-b', 'b%d', 'main')", i), fmt.Sprintf("INSERT INTO n VALUES (%d)", i+1))
+	}
+	c.must("RENAME TABLE n TO m", "INSERT INTO m VALUES (500)")
+
+	far := repotest.NewFar(node, nil)
+	distant := serveAt(t, Options{Node: repotest.Follower{Node: far, NewGuest: voter.NewGuest}}).connect("db")
+	distant.must("BEGIN", "SELECT * FROM n", "INSERT INTO n VALUES (NULL)")
+	require.Less(t, far.RoundTrips(), branches/2)
+	distant.expect("SELECT id FROM n", "501")
+	c.must("INSERT INTO m VALUES (NULL)")
+	c.expect("SELECT MAX(id) > 501 FROM m", "1")
 }
 
 // unanswered is a guest whose answer to the next write is lost, before or after it does the errand.

@@ -114,7 +114,7 @@ func (t *Table) draw(ctx *sql.Context, table *contents) error {
 	}
 	var renamed *Renamed
 	if table.layout.AutoIncrement >= 0 {
-		renamed = &Renamed{root: t.root, name: t.name, layout: table.layout}
+		renamed = &Renamed{base: t.root.base.addr, own: t.root.tablesOf(t.root.base), name: t.name, layout: table.layout}
 	}
 	first, err := t.root.store.Counters.Draw(ctx, want, renamed)
 	if err == nil {
@@ -168,7 +168,7 @@ func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Ren
 		return 0, err
 	}
 	next, err := c.nextNamed(ctx, root.Tables, name)
-	if err != nil || renamed == nil || renamed.root == nil || head.Root == renamed.root.base.addr {
+	if err != nil || renamed == nil || renamed.layout == nil || head.Root == renamed.base {
 		return next, err
 	}
 	elsewhere, err := renamed.nextIn(ctx, c.Cache, root)

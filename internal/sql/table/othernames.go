@@ -2,12 +2,15 @@ package table
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -18,7 +21,9 @@ import (
 // Tables that were created under one name have the same tag too. So where either side has both names, the columns must
 // all be the same, and where both sides do, the two are taken for different tables.
 type Renamed struct {
-	root   *Root
+	// base is the root value that the draw began on, and own has its tables.
+	base   chunk.Addr
+	own    tree.Tree
 	name   string
 	layout *layout.Layout
 	found  set[string]
@@ -35,15 +40,64 @@ func (r *Renamed) Names() []string {
 // KnownAs gives a table the other names that another node has found for it. It looks for no more.
 func KnownAs(names []string) *Renamed {
 	r := &Renamed{}
-	for _, name := range names {
-		r.found.add(name)
-	}
+	r.Add(names)
 	return r
+}
+
+// Add takes names that another node has found. Like Names, it does nothing if r is nil.
+func (r *Renamed) Add(names []string) {
+	for i := 0; r != nil && i < len(names); i++ {
+		r.found.add(names[i])
+	}
+}
+
+// Likeness is all that Renamed recognises a table by, so that another node can look for it.
+type Likeness struct {
+	Base    chunk.Addr
+	Columns []columnLikeness
+	// Counted is the place of the AUTO_INCREMENT column.
+	Counted int
+}
+
+type columnLikeness struct {
+	Tag      uint64
+	Encoding tuple.Encoding
+}
+
+// Likeness is nil if r looks for no names.
+func (r *Renamed) Likeness() *Likeness {
+	if r == nil || r.layout == nil {
+		return nil
+	}
+	like := &Likeness{Base: r.base, Counted: r.layout.AutoIncrement}
+	for _, column := range r.layout.Columns {
+		like.Columns = append(like.Columns, columnLikeness{column.Tag, column.Codec.Encoding})
+	}
+	return like
+}
+
+// Renamed undoes Renamed.Likeness for the table of this name.
+func (l *Likeness) Renamed(ctx context.Context, cache *Cache, chunks chunk.Getter, name string) (*Renamed, error) {
+	if l == nil {
+		return nil, nil
+	} else if l.Counted < 0 || l.Counted >= len(l.Columns) {
+		return nil, errors.New("the table has no AUTO_INCREMENT column")
+	}
+	source := tree.Source{Chunks: chunks, Cache: cache.nodes}
+	base, err := cache.root(ctx, source, l.Base)
+	if err != nil {
+		return nil, err
+	}
+	outline := &layout.Layout{Columns: make([]layout.Column, len(l.Columns)), AutoIncrement: l.Counted}
+	for i, column := range l.Columns {
+		outline.Columns[i] = layout.Column{Column: &serial.Column{Tag: column.Tag}, Codec: layout.Codec{Encoding: column.Encoding}}
+	}
+	own := tree.Tree{Source: source, Layout: tree.Addresses(), Root: base.tables}
+	return &Renamed{base: l.Base, own: own, name: name, layout: outline}, nil
 }
 
 // nextIn is above the values that the table has had under any other name in a root value.
 func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) (highest uint64, _ error) {
-	own := r.root.tablesOf(r.root.base)
 	// tagged gives the table of an entry if it has the tag, and otherwise nil.
 	tagged := func(tables tree.Tree, name string, addr []byte) (*contents, error) {
 		if addr == nil {
@@ -63,7 +117,7 @@ func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) 
 	if err != nil {
 		return 0, err
 	}
-	for difference, err := range tree.Diff(ctx, own, other.Tables) {
+	for difference, err := range tree.Diff(ctx, r.own, other.Tables) {
 		if err != nil {
 			return 0, err
 		}
@@ -77,7 +131,7 @@ func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) 
 		} else if there == nil {
 			continue
 		}
-		here, err := tagged(own, name, difference.From.Value)
+		here, err := tagged(r.own, name, difference.From.Value)
 		if err != nil {
 			return 0, err
 		}

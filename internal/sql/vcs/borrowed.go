@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -189,6 +190,40 @@ func (c counters) lend(ctx context.Context, want drawRequest) (first uint64, _ *
 		return first, nil, err
 	}
 	return first, &life, nil
+}
+
+// surveyRequest has the arguments of nextStored.
+type surveyRequest struct {
+	repo.CounterName
+	Like  *table.Likeness `cbor:",omitempty"`
+	Since reflog.Position
+	Known uint64
+}
+
+// survey is nextStored at a voter, which has all branches. The position is zero if that lacks the transaction's base.
+func (c borrowedCounters) survey(
+	ctx context.Context, name string, renamed *table.Renamed, since reflog.Position, known uint64,
+) (uint64, reflog.Position, error) {
+	asked := surveyRequest{repo.CounterName{Database: c.database, Table: name}, renamed.Likeness(), since, known}
+	said, _, err := visitor{c.tx}.send(ctx, errand{Survey: &asked}, nil)
+	if err != nil {
+		return 0, 0, err
+	}
+	renamed.Add(said.Aliases)
+	return *said.Drawn, said.Seen, nil
+}
+
+// answerSurvey is a voter's side of survey.
+func (c counters) answerSurvey(ctx context.Context, asked surveyRequest) (response, error) {
+	said := response{Drawn: new(uint64)}
+	renamed, err := asked.Like.Renamed(ctx, c.tx.repo.tables, c.tx.view, asked.Table)
+	if chunk.IsMissing(err) {
+		return said, nil
+	} else if err == nil {
+		*said.Drawn, said.Seen, err = c.nextStored(ctx, asked.Table, renamed, asked.Since, asked.Known)
+	}
+	said.Aliases = renamed.Names()
+	return said, err
 }
 
 func (c borrowedCounters) PassOn(ctx context.Context, name string) (uint64, error) {

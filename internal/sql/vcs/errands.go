@@ -24,12 +24,13 @@ const (
 	showPatience = 2 * time.Second
 )
 
-// errand has one of its first seven fields set.
+// errand has one of its first eight fields set.
 type errand struct {
 	Land    *draft            `cbor:",omitempty"`
 	Submit  *reflog.Proposal  `cbor:",omitempty"`
 	Hold    []reflog.Ref      `cbor:",omitempty"`
 	Draw    *drawRequest      `cbor:",omitempty"`
+	Survey  *surveyRequest    `cbor:",omitempty"`
 	Restart *repo.CounterName `cbor:",omitempty"`
 	PassOn  *repo.CounterName `cbor:",omitempty"`
 	Find    *chunk.Addr       `cbor:",omitempty"`
@@ -44,7 +45,7 @@ func (e errand) isAnsweredBy(said response) bool {
 	case e.Hold != nil:
 		return said.HeldAt != nil
 	}
-	return e.Draw == nil && e.PassOn == nil || said.Drawn != nil
+	return e.Draw == nil && e.PassOn == nil && e.Survey == nil || said.Drawn != nil
 }
 
 // takesWrites is false on a follower that is not set to.

@@ -39,6 +39,9 @@ type response struct {
 	// These are only for a follower. Life goes with Drawn.
 	Life  *counterLife `cbor:",omitempty"`
 	Lacks bool         `cbor:",omitempty"`
+	// Seen and Aliases go with the Drawn of a survey.
+	Seen    reflog.Position `cbor:",omitempty"`
+	Aliases []string        `cbor:",omitempty"`
 }
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.

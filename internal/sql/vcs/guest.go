@@ -99,6 +99,11 @@ func (t guestTx) do(ctx context.Context, e errand) (response, error) {
 		}
 		first, life, err := counters{t.Tx, e.Draw.Database}.lend(ctx, *e.Draw)
 		return response{Drawn: &first, Life: life}, err
+	case e.Survey != nil:
+		if err := t.requireWriter(e.Survey.Database); err != nil {
+			return response{}, err
+		}
+		return counters{t.Tx, e.Survey.Database}.answerSurvey(ctx, *e.Survey)
 	case e.PassOn != nil:
 		if err := t.requireWriter(e.PassOn.Database); err != nil {
 			return response{}, err

@@ -77,6 +77,7 @@ func TestAGuestTakesNothingOnTrust(t *testing.T) {
 		"a reader's branch":    {reader, create(side, first.Addr), access.ErrDenied},
 		"a reader's turn":      {reader, errand{Hold: []reflog.Ref{main}}, access.ErrDenied},
 		"a reader's draw":      {reader, errand{Draw: &drawRequest{Database: "db"}}, access.ErrDenied},
+		"a reader's survey":    {reader, errand{Survey: &surveyRequest{CounterName: repo.CounterName{Database: "db"}}}, access.ErrDenied},
 		"a reader's restart":   {reader, errand{Restart: &repo.CounterName{Database: "db"}}, access.ErrDenied},
 		"a writer's drop":      {ann, submit("db", reflog.DropDatabase), access.ErrDenied},
 		"another's draft":      {ann, land("bob", first.Root), access.ErrDenied},

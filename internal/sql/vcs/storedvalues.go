@@ -15,6 +15,9 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
+// maxColdHeads is how many branches a follower reads through for a draw, at three round trips each, rather than ask a voter.
+const maxColdHeads = 4
+
 // nextStored is above the values that a table has had on any branch that has moved since a position. It looks as far as the
 // node has applied the log, which may be past the transaction, and returns that position too. The caller skips the values
 // below known anyway, so those may count even if their branch is gone.
@@ -34,7 +37,14 @@ func (c counters) nextStored(
 	if err != nil {
 		return 0, 0, err
 	}
+	mayAsk := c.tx.repo.uplink != nil && len(heads) > maxColdHeads
 	for head := range heads {
+		if mayAsk && chunk.Cold(view) != nil {
+			if stored, at, err := (borrowedCounters{c}).survey(ctx, name, renamed, since, known); at != 0 || err != nil {
+				return max(next, stored), at, err
+			}
+			mayAsk = false
+		}
 		stored, err := c.nextAt(ctx, view, head, name, renamed)
 		if err != nil {
 			return 0, 0, err
