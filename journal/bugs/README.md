@@ -1338,3 +1338,4 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A renamed table generates values again that another node has given](rename-repeats-other-nodes-values.md) |
 | 3 | fixed | [A follower refuses rows that keep a check in their writer's time zone](follower-refuses-rows-of-another-zone.md) |
 | 2 | fixed | [A follower that keeps nothing waits for each branch before its first generated key](followers-first-key-waits-for-each-branch.md) |
+| 3 | fixed | [A follower's write is "interrupted" when its voter falls out of touch](followers-write-interrupted-by-its-voter.md) |

@@ -54,7 +54,10 @@ type Host struct {
 	guests atomic.Int32
 }
 
-var errOutOfTouch = errors.New("it is out of touch with the other primaries")
+var (
+	errOutOfTouch = errors.New("it is out of touch with the other primaries")
+	errCalledOff  = fmt.Errorf("%w by the follower", context.Canceled)
+)
 
 // Serve adds the service to a server.
 func (h *Host) Serve(server *peer.Server) { server.Handle(service, h.serve) }
@@ -111,8 +114,8 @@ func (s *stay) listen(ctx context.Context) error {
 }
 
 func (s *stay) listenUntilCancel(ctx context.Context) error {
-	wanted, cancel := context.WithCancel(ctx)
-	defer cancel()
+	wanted, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	for {
 		kind, body, err := s.conn.Receive()
 		switch {
@@ -127,6 +130,7 @@ func (s *stay) listenUntilCancel(ctx context.Context) error {
 			}
 			s.shown.Store(position)
 		case kind == kindCancel:
+			cancel(errCalledOff)
 			return nil
 		default:
 			select {
@@ -152,6 +156,9 @@ func (s *stay) obey(ctx context.Context) error {
 			}
 		case f := <-s.frames:
 			r, err := s.handle(ctx, f)
+			if cause := context.Cause(f.wanted); cause != nil && !errors.Is(cause, errCalledOff) {
+				return err // the line is ending, and a refusal for that would keep the follower from trying another voter
+			}
 			if err == nil && r != nil {
 				r.Position = s.Head().Position
 				last, due, err = *r, time.After(patience), peer.SendValue(s.conn, kindReply, r)

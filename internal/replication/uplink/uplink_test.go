@@ -35,11 +35,12 @@ type voter struct {
 	fences chan reflog.Ticket
 	answer func(context.Context, access.Errand) error
 	stalls func() bool
+	cutOff atomic.Bool
 	// turn has a token while the guest holds one.
 	turn chan struct{}
 }
 
-func (*voter) ProvenWithin(time.Duration) bool { return true }
+func (v *voter) ProvenWithin(time.Duration) bool { return !v.cutOff.Load() }
 
 func (v *voter) FenceOrigin(_ context.Context, upTo reflog.Ticket) error {
 	v.fences <- upTo
@@ -254,6 +255,28 @@ func TestAnErrandEndsWithItsStatement(t *testing.T) {
 	_, visit := v.link(t)
 	_, err := visit.Ask(ctx, repo.Errand{})
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestAVoterThatGivesUpAnErrandDoesNotCallItInterrupted(t *testing.T) {
+	const links = 32 // since such an answer would race with the voter's hanging up
+	outcomes := make(chan error, links)
+	for range links {
+		v := &voter{}
+		v.answer = func(ctx context.Context, _ access.Errand) error {
+			v.cutOff.Store(true)
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		u, visit := v.link(t)
+		write := emptyWrite(t, u)
+		go func() {
+			_, err := visit.Ask(t.Context(), write)
+			outcomes <- err
+		}()
+	}
+	for range links {
+		require.ErrorAs(t, <-outcomes, new(*repo.UnansweredError), "so that the write is sent to another voter")
+	}
 }
 
 func TestALaggingFollowerLosesItsTurn(t *testing.T) {
