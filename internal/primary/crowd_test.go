@@ -12,8 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -53,6 +56,42 @@ func TestACrowdJoinsWithFewCommands(t *testing.T) {
 			starts[follower.Start] = true
 		}
 		require.Len(t, starts, size)
+	})
+}
+
+// A name may be forgotten, and a follower may ask again or be replaced, while its join waits for a command.
+func TestJoinsThatShareACommandAreEachAnsweredAsIfAlone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, _ := r.roles()
+		_, err := leader.join("gone", 1, "")
+		require.NoError(t, err)
+		require.NoError(t, leader.Decide(t.Context(), reflog.Author{}, decision.Edit{Forget: "gone"}))
+
+		queue := newJoinQueue(leader.seat)
+		joins := []protocol.Join{
+			{Name: "twice", Instance: 1}, {Name: "gone", Instance: 2}, {Name: "twice", Instance: 1},
+			{Name: "replaced", Instance: 1}, {Name: "replaced", Instance: 2},
+		}
+		answers := make([]machine.Joined, len(joins))
+		for i, join := range joins {
+			go func() { answers[i].Start, answers[i].Err = queue.commit(t.Context(), join) }()
+			synctest.Wait()
+		}
+		queue.order(t.Context(), <-queue.waiting)
+		synctest.Wait()
+
+		require.ErrorIs(t, answers[1].Err, protocol.ErrForgotten)
+		require.Less(t, answers[3].Start, answers[4].Start)
+		r.agree()
+		for _, n := range r.nodes {
+			require.Len(t, n.seat.roster().Members, 2)
+			for _, i := range []int{0, 2, 4} {
+				member, _ := n.seat.roster().Member(joins[i].Name)
+				require.Equal(t, machine.Joined{Start: member.Start}, answers[i])
+			}
+		}
 	})
 }
 
