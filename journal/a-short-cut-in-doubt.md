@@ -53,5 +53,5 @@ All are simulated, in the ordered runtime.
 
 - Shipments stay on the listed tree for the whole doubt, so for up to a minute after a short cut has failed several times. Two pushes of one shipment would not race: the second is refused.
 - A replica that has left its relay several times for being too slow with a backlog stays away for up to a minute. Small entries still come from that relay, as a feed.
-- The race on a line that has room for one copy but not for two was reasoned about, and has no test.
+- On a line with room for 1.3 copies, a race delays a few commits by up to 200 ms (`TestARaceDoesNotFillALineThatHasRoomForOneCopy`, 20 orders). One run without the rule that ends the doubt there was no worse, so no test needs that rule.
 - While a connection that has fallen silent is still open, for up to five minutes, its replacement is dialled in full.

@@ -12,7 +12,7 @@ And one that was 256 entries behind dropped the small records, which came only f
 ## The design
 
 A near courier carries all records, as a far one does, and the relay is only a feed of small ones for its takers. A late replica gets another courier, and those that are far behind share some of their own.
-A replica takes its own copy only if it cannot reach three couriers in a row. The near couriers' own rules for signing, skipping and leaving are gone: `courierJudge` decides for near and far ones alike, with shorter patience for the near.
+A replica takes its own copy only if it cannot reach three couriers in a row, or if [three pass on too slowly what they have](bugs/near-couriers-borne-for-good.md). The near couriers' own rules for signing, skipping and leaving are gone: `courierJudge` decides for near and far ones alike, with shorter patience for the near.
 
 The other option was to keep small records off the couriers, with a window of receipts. It would cost nothing for changes of one row, but needs a second kind of flow control,
 and 300 commits of 13 kB a second would still fill the link. It was not built.

@@ -57,8 +57,10 @@ func (j *courierJudge) dismisses(u *upstream, at headway) bool {
 	}
 	forNothing, forLittle := j.farPatiences(p, at)
 	if isNear {
-		forNothing, forLittle = j.nearPatiences(at)
+		forNothing, forLittle = j.nearPatiences(p, at)
 	}
+	// A near courier is left within moments, and so short a delay is no sign that the way from it is too narrow.
+	withholds := hasMore && !p.keepsBusy(at.now) && (!isNear || p.reached && waited >= courierPatience)
 	forDelay := p.reached
 	switch stalled := min(waited, at.now-at.advancedAt) >= forNothing; {
 	case !stalled && waited < forLittle:
@@ -66,9 +68,9 @@ func (j *courierJudge) dismisses(u *upstream, at headway) bool {
 	case !p.reached && !isNear:
 		j.refuse(at.now, u, false)
 		return true
-	case stalled:
+	case stalled && !(isNear && withholds):
 		j.stalled++
-	case !hasMore || p.keepsBusy(at.now):
+	case !withholds:
 		j.behind++
 	default:
 		forDelay = false
@@ -92,8 +94,12 @@ func (j *courierJudge) farPatiences(p *pickup, at headway) (forNothing, forLittl
 	return min(doubled(courierPatience, j.stalled), brief) + inQueue, min(forLittle+inQueue, at.maxStaleness*2/3)
 }
 
-// nearPatiences are shorter, since another courier is only a moment away.
-func (j *courierJudge) nearPatiences(at headway) (forNothing, forLittle time.Duration) {
+// nearPatiences are shorter, since another courier is only a moment away. A replica that was cut off from its siblings is
+// likely to be so still, and has the least for one that has not answered.
+func (j *courierJudge) nearPatiences(p *pickup, at headway) (forNothing, forLittle time.Duration) {
+	if !p.reached && j.unreached >= maxUnreached {
+		return overdueAfter, busyFor
+	}
 	forNothing = min(doubled(overdueAfter, j.stalled+j.behind), max(courierPatience, at.maxStaleness/6), longestNearDelay)
 	return forNothing, min(doubled(busyFor, j.behind), at.maxStaleness/3, longestNearDelay)
 }

@@ -269,9 +269,9 @@ func (s *seat) noteReported(position reflog.Position) {
 	}
 }
 
-// courierHas is the position of the replica's far courier, or zero.
+// courierHas is the position of the replica's courier, or zero.
 func (s *seat) courierHas() reflog.Position {
-	if s.referredTo == nil || !s.isFar() {
+	if s.referredTo == nil {
 		return 0
 	}
 	s.mu.Lock()

@@ -42,3 +42,16 @@ func TestNoSlowCourierIsBorneUntilTheNodeIsStale(t *testing.T) {
 		assert.Equal(t, c.alone, f.couriers.alone.Until() > 0, name)
 	}
 }
+
+func TestAReplicaThatWasCutOffBearsOnlyWithANearCourierThatHasAnswered(t *testing.T) {
+	for reached, patience := range map[bool]time.Duration{false: overdueAfter, true: longestNearDelay} {
+		judge := courierJudge{unreached: maxUnreached, stalled: maxCourierDoublings, behind: maxCourierDoublings}
+		u := &upstream{}
+		u.subscription.shared, u.pickup.reached, u.ahead = sharedNear, reached, []sighting{{head: 1}}
+		at := headway{maxStaleness: 30 * time.Second}
+		for ; !judge.dismisses(u, at); u.heardAt = at.now {
+			at.now += TickInterval
+		}
+		assert.Equal(t, patience, at.now)
+	}
+}

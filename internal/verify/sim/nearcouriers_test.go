@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 const nearReplicas = 14
@@ -117,5 +119,52 @@ func TestReplicasOfARelayWithANarrowUplinkRecoverFromAStall(t *testing.T) {
 		}
 		write(8 * time.Second)
 		w.requireCurrentAfter(gap, w.nodes)
+	})
+}
+
+// betweenReplicas takes the wires that siblings would use, whether or not they have yet.
+func (w *world) betweenReplicas(do func(*wire)) {
+	for _, from := range w.nodes[1:] {
+		for _, to := range w.nodes[1:] {
+			do(w.wire(w.dice, from.Name, to.Name))
+		}
+	}
+}
+
+// sortedLags makes a long commit in each gap. It returns how far the last node was behind after each, in milliseconds.
+func (w *world) sortedLags(d, gap time.Duration) (lags []int) {
+	for range d / gap {
+		w.primary.set("long", w.graph.Tree(middlingCommit))
+		w.runFor(gap)
+		var lacking reflog.Position
+		for _, n := range w.nodes {
+			lacking = max(lacking, w.primary.store.Head().Position-n.process.store.Head().Position)
+		}
+		lags = append(lags, int(lacking)*int(gap.Milliseconds()))
+	}
+	slices.Sort(lags)
+	return lags
+}
+
+func TestReplicasThatAreWalledOffFromEachOtherTryACourierOnlyBriefly(t *testing.T) {
+	besideARelay(t, nearReplicas, func(w *world) {
+		w.betweenReplicas((*wire).cut)
+		for _, n := range w.nodes[1:] {
+			w.restart(n)
+		}
+		w.awaitCurrent(w.nodes...)
+		lags := w.sortedLags(40*time.Second, 250*time.Millisecond)
+		w.requireAtMost(slices.Max(lags), 1000, "ms of lag were seen")
+	})
+}
+
+// A courier can pass on a quarter of what is written, and the relay has room for all. Each replica must find that out for
+// itself, and tries again after a pause, so only the usual lag is short.
+func TestReplicasWithNarrowLinksToEachOtherTakeTheirOwnCopies(t *testing.T) {
+	besideARelay(t, nearReplicas, func(w *world) {
+		w.betweenReplicas(func(l *wire) { l.rate, l.grain = 100e3, 20*time.Millisecond })
+		w.sortedLags(15*time.Second, 250*time.Millisecond)
+		lags := w.sortedLags(20*time.Second, 250*time.Millisecond)
+		w.requireAtMost(lags[len(lags)/2], 2000, "ms was the median lag")
 	})
 }

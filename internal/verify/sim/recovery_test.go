@@ -348,3 +348,16 @@ func TestARelayThatIsWalledOffFromTheVotersOnlyKnocks(t *testing.T) {
 		w.requireOneLink()
 	})
 }
+
+func TestARaceDoesNotFillALineThatHasRoomForOneCopy(t *testing.T) {
+	const gap, copiesThatFit, recordSize = 100 * time.Millisecond, 1.3, 99e3
+	discovering(t, fiveRegions(), func(w *world) {
+		end := troubles["commits outrun the short cut"](w)
+		w.commitFor(70*time.Second, time.Second)
+		end()
+		own := &line{shared: true}
+		w.onWires("c", "", func(l *wire) { l.down.line, l.rate = own, copiesThatFit*recordSize/gap.Seconds() })
+		lag := slices.Max(w.sortedLags(10*time.Second, gap))
+		w.requireAtMost(lag, 500, "ms of lag were seen")
+	})
+}
