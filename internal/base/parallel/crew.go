@@ -49,6 +49,22 @@ func Go(work func()) {
 	go work()
 }
 
+// ReadyWays is how many parts to cut work into, where each part adds work of its own. It is BulkWays while the cores are
+// idle, and falls to Ways as the crew's hands are busy or rest. The result of the work must not depend on it.
+func ReadyWays() int {
+	hands := crew.Load()
+	if hands == nil {
+		return BulkWays()
+	}
+	ready, now := 0, time.Since(processStart)
+	for i := range *hands {
+		if (*hands)[i].isReady(now) {
+			ready++
+		}
+	}
+	return min(max(ready, Ways()), BulkWays())
+}
+
 // hand is one goroutine of the crew. It has a thread of its own only while it sleeps.
 type hand struct {
 	// Whoever sets busy may call give, once. The hand clears it.
@@ -60,9 +76,11 @@ type hand struct {
 	bed        bed
 }
 
-func (h *hand) hire(now time.Duration) bool {
-	return !h.busy.Load() && int64(now) >= h.restsUntil.Load() && !h.busy.Swap(true)
+func (h *hand) isReady(now time.Duration) bool {
+	return !h.busy.Load() && int64(now) >= h.restsUntil.Load()
 }
+
+func (h *hand) hire(now time.Duration) bool { return h.isReady(now) && !h.busy.Swap(true) }
 
 func (h *hand) give(work func(), now time.Duration) {
 	if h.work, h.calledAt = work, now; h.started {

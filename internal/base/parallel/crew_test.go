@@ -150,3 +150,21 @@ func BenchmarkBurst(b *testing.B) {
 	withCrew(b)
 	b.Run("crew", burst)
 }
+
+func TestWorkIsCutIntoFewerPartsWhileHandsRest(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	require.Equal(t, BulkWays(), ReadyWays(), "without a crew")
+	hands := make([]hand, 32)
+	crew.Store(&hands)
+	defer crew.Store(nil)
+	require.Equal(t, BulkWays(), ReadyWays())
+	for i := range 12 {
+		hands[i].busy.Store(true)
+		hands[12+i].restsUntil.Store(int64(time.Since(processStart) + time.Hour))
+	}
+	require.Equal(t, 8, ReadyWays())
+	for i := range hands {
+		hands[i].busy.Store(true)
+	}
+	require.Equal(t, Ways(), ReadyWays())
+}

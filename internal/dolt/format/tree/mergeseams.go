@@ -30,7 +30,7 @@ func mergeSeams(ctx context.Context, base, ours, theirs Tree) (seams [][]byte, _
 	if parts > 0 && contested[0].node.level == 1 {
 		parts /= leavesWorthAPart
 	}
-	parts = min(parts, parallel.BulkWays())
+	parts = min(parts, parallel.ReadyWays())
 	for i := 1; i < parts; i++ {
 		s := contested[i*len(contested)/parts-1]
 		seams = append(seams, append([]byte{}, s.node.keys.at(s.index)...))

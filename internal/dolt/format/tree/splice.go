@@ -12,7 +12,7 @@ import (
 func PartsFor(edits int) int {
 	const editsPerSeam = 8 // take about as long
 	if parts := int(math.Sqrt(float64(edits / editsPerSeam))); parts > 1 {
-		return min(parts, parallel.BulkWays())
+		return min(parts, parallel.ReadyWays())
 	}
 	return 1
 }
