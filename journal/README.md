@@ -160,6 +160,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [more-work-in-the-queue](more-work-in-the-queue.md): merges, second runs and changesets in a branch's queue
 - [merging-a-moving-source](merging-a-moving-source.md): a merge takes its source as it read it
 - [a-short-turn-on-a-busy-trunk](a-short-turn-on-a-busy-trunk.md): big drafts catch up before their turn
+- [the-origins-cpu](the-origins-cpu.md): huge pages for a growing heap, fewer parts under load, and why new machines mislead
 - [one-merge-at-a-time](one-merge-at-a-time.md): a first step against the cliff in lag at high rates
 - [sketches-on-idle-cores](sketches-on-idle-cores.md): the rows of a long write are worked out ahead, and what imports cost
 - [trees-and-patches-at-the-origin](trees-and-patches-at-the-origin.md): the roofline of the editor and the packer, and what each change gained
