@@ -1310,6 +1310,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A merge on a connection with a loose bound on staleness misses confirmed writes](stale-merge-misses-confirmed-writes.md) |
 | 2 | fixed | [One stalled connection hangs `seed s3://`](stalled-upload-hangs-seed.md) |
 | 3 | fixed | [A write that changes nothing makes a commit](a-seal-alone-makes-a-commit.md) |
+| 3 | fixed | [A seal shows as a change](a-seal-shows-as-a-change.md) |
 | 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |
 | 3 | fixed | [Asking for one table's columns reads every schema](catalog-lookup-reads-every-table.md) |
 | 3 | fixed | [In a long write, a `CASE` over keys tries each branch again](cloned-case-tries-each-branch.md) |

@@ -220,12 +220,12 @@ func touches(ctx context.Context, tx *vcs.Tx, c *commit.Commit, tables []string)
 	if err != nil {
 		return false, err
 	}
+	isChosen := func(changed string) bool {
+		return slices.ContainsFunc(tables, func(name string) bool { return strings.EqualFold(name, changed) })
+	}
 	for _, at := range steps {
-		for changed, err := range table.ChangedTables(ctx, tx.Committed(), at.from.Root, c.Root) {
-			isChanged := func(name string) bool { return strings.EqualFold(name, changed) }
-			if err != nil || slices.ContainsFunc(tables, isChanged) {
-				return err == nil, err
-			}
+		if differs, err := table.AnyDiffers(ctx, tx.Committed(), at.from.Root, c.Root, isChosen); differs || err != nil {
+			return differs, err
 		}
 	}
 	return false, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
 
@@ -35,6 +36,37 @@ func differOnlyInSeal(a, b *contents) bool {
 	}
 	return a.storedSeal != b.storedSeal && a.storedSchema == b.storedSchema && a.autoIncrement == b.autoIncrement &&
 		a.artifacts == b.artifacts && slices.EqualFunc(a.maps, b.maps, sameTree)
+}
+
+// AnyDiffers reports whether a chosen table differs between two root values in more than its seal.
+func AnyDiffers(ctx context.Context, store Store, from, to chunk.Addr, isChosen func(name string) bool) (bool, error) {
+	for name, err := range ChangedTables(ctx, store, from, to) {
+		if err != nil {
+			return false, err
+		} else if !isChosen(name) {
+			continue
+		}
+		switch d, err := DiffTable(ctx, store, from, to, name, name); {
+		case err != nil && !isBadDefinition(err):
+			return false, err
+		case err != nil || !sameContents(d.From.contents, d.To.contents):
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// SameRoots reports whether two root values differ in nothing but seals.
+func SameRoots(ctx context.Context, store Store, a, b chunk.Addr) (bool, error) {
+	if a == b {
+		return true, nil
+	}
+	first, second, err := openBoth(ctx, store, a, b)
+	if err != nil || first.foreignKeys != second.foreignKeys || first.collation != second.collation {
+		return false, err
+	}
+	differs, err := AnyDiffers(ctx, store, a, b, func(string) bool { return true })
+	return !differs && err == nil, err
 }
 
 // unlessOnlySealed takes a table that has just been stored. It gives the one of the Root's base instead if only the seal

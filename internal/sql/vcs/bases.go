@@ -28,6 +28,13 @@ func (m merging) source() tree.Source {
 	return tree.Source{Chunks: m.chunks, Cache: m.store.Cache.Nodes()}
 }
 
+// sameRoots ignores seals. Either root value may have just been made.
+func (m merging) sameRoots(ctx *sql.Context, a, b chunk.Addr) (bool, error) {
+	store := m.store
+	store.Chunks = m.chunks
+	return table.SameRoots(ctx, store, a, b)
+}
+
 // mergeRoots merges the tables of two commits. If they have several bases, no one of those is what both started from:
 // against it, undoing a change of another would look like no change. So the bases are merged first, as git does.
 func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, choices table.Choices) (table.Merged, error) {
@@ -83,12 +90,16 @@ func (m merging) mergeOnEach(
 		if err != nil {
 			return table.Merged{}, err
 		}
-		if i > 0 && merged.Root != agreed {
+		if i == 0 {
+			agreed = merged.Root
+		}
+		if same, err := m.sameRoots(ctx, agreed, merged.Root); err != nil {
+			return table.Merged{}, err
+		} else if !same {
 			clash := "the result depends on whether " + bases[0].Addr.String() + " or " + base.Addr.String() +
 				" is taken as the common ancestor, and those two clash"
 			return table.Merged{}, &table.ClashError{Clashes: []string{clash}}
 		}
-		agreed = merged.Root
 	}
 	return table.Merged{Root: agreed}, nil
 }

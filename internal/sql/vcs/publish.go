@@ -82,7 +82,11 @@ func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
 	if err == nil {
 		err = root.CheckReachesNoCommit(ctx)
 	}
-	if err != nil || p.head != nil && p.head.Root == addr {
+	isPublished := false
+	if err == nil && p.head != nil {
+		isPublished, err = p.m.sameRoots(ctx, p.head.Root, addr)
+	}
+	if err != nil || isPublished {
 		return p.head, err
 	}
 	return p.write(ctx, addr)
