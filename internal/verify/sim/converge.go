@@ -16,6 +16,9 @@ const (
 	// settling covers messages that lag still holds, and a few copies in a row down the deepest chain.
 	settling = 5 * time.Minute
 	quiet    = 20 * time.Second
+	// orphansLife is how long a node keeps a shipment of a history that never comes: a minute in wait for its turn, ten
+	// seconds of grace, and one until the next sweep.
+	orphansLife = 71 * time.Second
 	// A quiet link carries, each second, two offers and its share of reports, asks and answers.
 	heartbeatsPerSecond = 6
 )
@@ -23,7 +26,8 @@ const (
 // checkConvergence demands that a healed cluster comes to one state, that the floor reaches it, that it falls quiet,
 // and that nothing is left of what was rolled back.
 func (w *world) checkConvergence() {
-	lagging := w.now + min(w.LongestFault, 90*time.Second)
+	faultsEnd := max(w.now, w.laggingUntil)
+	lagging := max(faultsEnd, w.now+min(w.LongestFault, 90*time.Second))
 	w.await("the cluster converges", settling+w.Limits.MinHistory, func() bool {
 		return w.now >= lagging && len(w.top.stragglers())+len(w.stragglers()) == 0 && w.top.floor() == w.truth.head()
 	})
@@ -35,6 +39,9 @@ func (w *world) checkConvergence() {
 	w.collectEverywhere()
 	w.runFor(quiet)
 	w.checkQuiet()
+	for w.now < faultsEnd+orphansLife && slices.ContainsFunc(w.nodes, (*node).hasShipments) {
+		w.runFor(checkInterval)
+	}
 	w.checkNothingIsLeft()
 	for _, n := range w.nodes {
 		problems := n.process.follower.Status().Problems
@@ -191,6 +198,8 @@ func (w *world) checkNothingIsLeft() {
 	w.collectEverywhere()
 	w.checkNoNodeHas(w.rolledBack...)
 }
+
+func (n *node) hasShipments() bool { return n.process.store.Stats().SpooledBytes != 0 }
 
 // checkNoSpools checks the store's own count, by which it decides whether there is room for more shipments.
 func (w *world) checkNoSpools(name string, st *store.Store) {

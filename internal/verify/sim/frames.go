@@ -89,6 +89,9 @@ func (s *socket) pump() {
 func (s *socket) carry(frame []byte, arrival, took time.Duration) {
 	w, deliver := s.owner.w, func() { s.other.receive(frame) }
 	s.wire.messages++
+	if s.wire.lag > 0 {
+		w.laggingUntil = max(w.laggingUntil, arrival)
+	}
 	if s.entryIn(frame) != 0 {
 		s.wire.records++
 	}

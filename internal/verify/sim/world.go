@@ -56,6 +56,8 @@ type world struct {
 	hushed bool
 
 	result Result
+	// laggingUntil is when the last frame arrives that a lag has held. It holds up those behind it, also after the fault.
+	laggingUntil time.Duration
 }
 
 // Run plays a scenario. Its error is a *Violation.
