@@ -842,3 +842,7 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | The plan of a spatial `OR`; the scanner's fuzz test; the log's test of dates | It must use the index; it knows lists and comments; it sets committers' dates | As strict or stricter |
 | `publishing.txt`, against that of 81774e5b | It compares only the start of messages | Weaker there. `TestAPartnerReachesOnlyPublications` holds the whole default message |
 | The planted bug of no far couriers | It edits the line where that choice now is | The same three tests must catch it |
+| The tests of `primary`, [moved into simulated time](simulating-the-real-primaries.md) | Their clock and network. One sleeps 1 µs, one lost a subtest's wrapper, and three keep the real clock | As strict. The 262 tests are the same, coverage went from 84.5 to 84.3%, and three planted bugs failed the same tests before and after |
+| The test of an abstention; `TestARelayThatIsWalledOffFromTheVotersOnlyKnocks`; two of couriers and windows | The first went with its type. The second bounds the dials over 30 s, where it wanted one at one moment | As strict. The test of recovery gained a case that the old rule fails |
+| `TestReplicasWithNarrowLinksToEachOtherTakeTheirOwnCopies`, which is new | Before it landed, its bound of 3.5 s on the worst lag failed in one order of six, and became one of 2 s on the median | It fails without its fix. The worst lag, of up to 5 s, is not bounded |
+| The stacks' pattern in `secondrun_test.go` | It names the function in which a lock's wait now is | As strict |

@@ -33,3 +33,12 @@ pauses half of them for 2 s. Before the port it failed in 3 orders of 3, with a 
 The same load had a far link detach bundles whenever a receipt was late, which cost those changes the long way and stopped the extra feeds. So a link of datagrams,
 which buffers little, [must also have had a backlog for 150 ms](the-wires-share-of-the-tail.md). That came with this port, on top of today's four windows. It does not apply while the follower says that it is late.
 It has a test of the rule, and was not measured again; the simulator has no datagrams.
+
+## On real packets
+
+One relay feeds 18 replicas, on one overloaded machine, with `bench --scenario scattered --rows 100 --round-trip 40ms --primaries 1 --relays 1`. Cells are the median and p99 in ms, of one run each.
+
+| | `e9cc2ec0` | With [the later fix](bugs/near-couriers-borne-for-good.md) |
+|---|---|---|
+| 30 commits a second, and 8 Mbit/s for each node | 8,098; 15,753 | 205; 391 |
+| 15 a second and 20 Mbit/s, which leaves room | 148; 265 | 173; 283 |

@@ -59,6 +59,7 @@ The first shows that a voter stops measuring its room, and pinging, while its Ra
 | A replica held the floor for ever | The simulator's. It lost the one report that carries a replica's certificate, which TCP cannot. Signed reports now travel reliably |
 | A voter kept a shipment for ever | The simulator's. Its origin had lost power, and only TCP's keep-alive ends that connection. The simulator now has that for voters |
 | A healed group did not answer a write, in the soak's seed 3968057136 | The simulator's. Its last check wrote to a process that was still stopping after a signal. It now waits for that one's successor, and `TestTheLastCheckWaitsForAVoterThatIsStopping` fails without that |
+| A replica had no proof for 44 s after the faults, in the soak's seed 1522422158 | The simulator's. A lag of 68 s still held a frame, and its asks behind that. The last checks now wait for such frames |
 | A voter had an entry that the truth lacked, once, in the ordinary runtime | The simulator's, by reading: it did not come again. It read a voter's head anew after it had extended the truth, while that voter was applying a batch. No disk had been lost in that run |
 
 **What it cannot show.** Work takes no time, so a starved node is one that is paused for most of the time, and its timers still fire. Only voters have slow disks, and only

@@ -54,7 +54,7 @@ These come from independent, model-run tests of the fixes.
 - Unlike MySQL 9.6, and not traced: a `SET` takes `',a'` in strict mode; `''` for a `TIME` is refused; an emoji for utf8mb3 is an error under `IGNORE` too; `'1.5x'` for an `INT` is error 1366 and not 1265; one upsert counted a changed row fewer, with equal rows.
 - The global lock of `mysqldump` and `mariadb-dump` has no workers, so it could cover nobody. That would spare an application of the same user, but goes by the program's name.
 - The newest commits by date still cost a walk over those of Dolt and of earlier releases, and blame is linear in the commits. See [long histories](long-histories.md).
-- A follower's first generated key of a table reads the head of every branch, one by one where it reads through. The voter could do that for it.
+- A follower cannot rename or bring back a table whose rows already break a check, as a mirror's may. The voter takes them for new rows.
 - `wal.Log.startSegment` holds its lock across two syncs, and the leader's watch of its room waits for that.
 - A promotion accepts a merge in its unapplied log if [the check of its source](merging-a-moving-source.md) meets a commit that the node has lost. If the group had refused that merge, because a reset raced it, the node
   would make an entry that the group never had, and refuse that branch's later writes in the same tail. That was only read. An exact cure needs the verdict to follow from the log alone.
@@ -75,3 +75,4 @@ These come from independent, model-run tests of the fixes.
 - The first check of an unsealed table is a third slower for its [notebook](a-notebook-of-checks.md), and Dolt's first push onto a sealed table costs one whole check.
 - 40 empty replicas take 1.8 to 2.4 times one copy's time with tiny [volumes](a-copy-in-volumes.md), and the rest is not traced. No copy of over 4 GiB has been run, and [the parallel stages of a copy](unreleased/81774e5b/the-stages-of-a-copy.md) are not ported.
 - Listing all columns is quadratic in go-mysql-server's `SchemaForTable`: a third of 1.4 s at 2,000 tables.
+- Some 12 ms of [the origin's CPU](the-origins-cpu.md) for a changeset are the work itself: merges and replays build leaves again.

@@ -1302,9 +1302,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [An edit merges into an unrelated column that took the name of a dropped one](unrelated-column-takes-edit.md) |
 | 1 | fixed | [`--ours` leaves out the other side's new rows across a moved or replaced column](winner-drops-new-row.md) |
 | 2 | fixed | [A client that insists on compression hangs](compression-request-hangs-client.md) |
+| 2 | fixed | [A follower that keeps nothing waits for each branch before its first generated key](followers-first-key-waits-for-each-branch.md) |
 | 2 | fixed | [The global read lock is not taken under table locks, and misses a table called dual](global-lock-not-taken-under-table-locks.md) |
 | 2 | fixed | [With a bound of its own, a transaction at a follower misses confirmed rows](own-bound-makes-followers-transaction-stale.md) |
 | 2 | fixed | [A big write that races others on its branch stops every follower](references-after-signposts-stop-followers.md) |
+| 2 | fixed | [A renamed table generates values again that another node has given](rename-repeats-other-nodes-values.md) |
 | 2 | fixed | [After a comment that begins with `/*/`, code for a later MySQL is run](slash-comment-hides-versions.md) |
 | 2 | fixed | [A spoilt bundle in a relay's log stops a follower that keeps only some refs](spoilt-bundle-stops-follower.md) |
 | 2 | fixed | [A merge on a connection with a loose bound on staleness misses confirmed writes](stale-merge-misses-confirmed-writes.md) |
@@ -1316,11 +1318,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [In a long write, a `CASE` over keys tries each branch again](cloned-case-tries-each-branch.md) |
 | 3 | fixed | [A long transaction fails with "chunk is missing" after a reset and a collection](commit-needs-collected-commit.md) |
 | 3 | fixed | [A primary that has just lost its disk tells followers that chunks are gone](empty-voter-says-chunks-are-gone.md) |
+| 3 | fixed | [A follower refuses rows that keep a check in their writer's time zone](follower-refuses-rows-of-another-zone.md) |
+| 3 | fixed | [A follower's write is "interrupted" when its voter falls out of touch](followers-write-interrupted-by-its-voter.md) |
 | 3 | fixed | [A follower's write is refused for one voter's trouble](followers-write-is-refused-for-one-voters-trouble.md) |
 | 3 | open | [A full collection keeps the bytes of deleted data](full-collection-keeps-deleted-text.md) |
 | 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
 | 3 | fixed | [A relay that measures the voters under load does without a short cut for 20 minutes](load-costs-the-short-cut.md) |
 | 3 | open | [A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts](many-given-up-values-clash.md) |
+| 3 | fixed | [Replicas that cannot serve each other go on waiting for their couriers](near-couriers-borne-for-good.md) |
 | 3 | fixed | [A sort computes its key at each comparison](nearest-rows-measure-again.md) |
 | 3 | fixed | [A `NULL` in a list of tags gives an internal error](null-in-a-list-of-tags.md) |
 | 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
@@ -1336,7 +1341,3 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |
-| 2 | fixed | [A renamed table generates values again that another node has given](rename-repeats-other-nodes-values.md) |
-| 3 | fixed | [A follower refuses rows that keep a check in their writer's time zone](follower-refuses-rows-of-another-zone.md) |
-| 2 | fixed | [A follower that keeps nothing waits for each branch before its first generated key](followers-first-key-waits-for-each-branch.md) |
-| 3 | fixed | [A follower's write is "interrupted" when its voter falls out of touch](followers-write-interrupted-by-its-voter.md) |
