@@ -846,3 +846,8 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | The test of an abstention; `TestARelayThatIsWalledOffFromTheVotersOnlyKnocks`; two of couriers and windows | The first went with its type. The second bounds the dials over 30 s, where it wanted one at one moment | As strict. The test of recovery gained a case that the old rule fails |
 | `TestReplicasWithNarrowLinksToEachOtherTakeTheirOwnCopies`, which is new | Before it landed, its bound of 3.5 s on the worst lag failed in one order of six, and became one of 2 s on the median | It fails without its fix. The worst lag, of up to 5 s, is not bounded |
 | The stacks' pattern in `secondrun_test.go` | It names the function in which a lock's wait now is | As strict |
+| The simulator's last checks | They wait for frames that a lag still holds, and for the 71 s that a node keeps a shipment of a history which never comes | They had come too early, in two seeds. A leak still fails |
+| The simulator's `checkRead`, beside real voters | A voter that is behind excuses a missing chunk | **Weaker at first:** it excused one below the floor too. It no longer does |
+| `TestShipmentsThatFollowALostOneCrossTheLinkOnce` | It also runs with a relay that has a longer log | [Sharing a copy after a short log](a-copy-in-volumes.md) took its new relay off the path that it is about, and its planted bug went unnoticed in 12 orders of 12. That is caught in 10 of 10 again. Judged by its author alone, but the old case stays |
+| Three tests of the first search of an index; three stand-ins for Dolt | Their tables have no seal | As strict, with the same limits |
+| `TestEveryPrefixOfAHistoryIsWhole` | It knows a fourth kind of piece, and also finds the edge by asking | As strict |

@@ -59,6 +59,9 @@ These come from independent, model-run tests of the fixes.
 - A promotion accepts a merge in its unapplied log if [the check of its source](merging-a-moving-source.md) meets a commit that the node has lost. If the group had refused that merge, because a reset raced it, the node
   would make an entry that the group never had, and refuse that branch's later writes in the same tail. That was only read. An exact cure needs the verdict to follow from the log alone.
 - Abandoned transactions fill the cache of nodes with trees that were built ahead: 2.4 GB after 6,000 with the default cache, and then no more.
+- A relay that is still copying seems to ask for another copy for each replica that falls behind: 147 MB for 51 MB of data, in one run with two paused replicas.
+- A new follower with a log of under 32 entries now takes a first copy at its first gap. Other short simulated tests may therefore no longer reach the fill by hash, as one did not.
+- `TestSiblingsShareShortShipmentsAndLeaveNoDeliveryOpen` counted 5.06 copies against a limit of 4, once, under the race detector on crowded cores. That was not traced.
 
 ## Leads for speed
 

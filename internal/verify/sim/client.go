@@ -107,7 +107,7 @@ func (p *process) checkRead(position reflog.Position, err error, voterWasBehind 
 		w.fail("%s cannot read all that it shows at position %d: %v", p.Name, position, err)
 	case !chunk.IsMissing(err):
 		w.see("read found no source")
-	case voterWasBehind:
+	case voterWasBehind && position >= w.top.floor():
 		w.see("read met a voter that was behind")
 	case position < p.overrun:
 		w.see("chunks pruned past a hold")

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,13 +95,21 @@ func TestAFollowerThatTakesNothingKeepsNoShipmentUpstream(t *testing.T) {
 	})
 }
 
+// A new relay takes a first copy in place of the lost shipment. Only one with a longer log fetches the bases of the others.
 func TestShipmentsThatFollowALostOneCrossTheLinkOnce(t *testing.T) {
+	t.Run("new relay", func(t *testing.T) { shipAfterALostOne(t, 1) })
+	t.Run("old relay", func(t *testing.T) { shipAfterALostOne(t, 40) })
+}
+
+func shipAfterALostOne(t *testing.T, earlierEntries int) {
 	script(t, []Placement{relay("relay", "voter0")}, func(w *world) {
 		const rate, gap = 500_000, 42 * time.Millisecond // the edits take about four fifths of the link
 		n := w.last()
 		n.wires[0].rate, n.wires[0].latency = rate, 40*time.Millisecond
-		w.create("other", shape)
-		w.awaitCurrent(n)
+		for i := range earlierEntries {
+			w.create(fmt.Sprint("other", i), shape)
+			w.awaitCurrent(n)
+		}
 		tip := w.createUnshipped("main", chunktest.Shape{Depth: 2, Fanout: 10, LeafSize: 28 << 10})
 		for range 40 * time.Second / gap {
 			commit := w.graph.Edit(tip)
