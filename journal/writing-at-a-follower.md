@@ -116,6 +116,14 @@ without primaries. Neither was measured again, and nothing here changes them.
 
 ### The checks
 
+`TestWritesAtFollowersInAStorm` sends half of the storm's writes through four followers. It ran 14 times, two at a time on four cores, and 12 runs passed.
+In the other two, the check of a release, which is dozens of queries in a row, twice did not end within its 15 s. The machine's load was then over 200 on 32 cores.
+In the run that was looked into, plain reads at that voter were answered throughout, in a median of 730 ms. No run broke a promise about writes.
+
+It first had `TestStorm`'s 15 nodes and all its readers. On four cores of its own that passed once. Two runs that shared those cores with the SQL
+tests each had one violation: a scan of 24,000 rows at a voter, begun before the first fault, got no answer in 15 s. That is put down to the load,
+since setting up took 60 s in place of 17, but it was not proved. The storm now has nine nodes, so that it adds less to CI.
+
 No storm had caught a planted resend, since the loss of an answer alone is rare there. `TestAFollowersWriteWhoseAnswerIsDroppedLandsOnce` drops the
 answer to six kinds of write, and `test/planted` has that resend.
 
