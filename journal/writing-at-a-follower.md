@@ -124,6 +124,8 @@ It first had `TestStorm`'s 15 nodes and all its readers. On four cores of its ow
 tests each had one violation: a scan of 24,000 rows at a voter, begun before the first fault, got no answer in 15 s. That is put down to the load,
 since setting up took 60 s in place of 17, but it was not proved. The storm now has nine nodes, so that it adds less to CI.
 
+Of 14 more runs by an independent, model-run test, one found that a voter which fell out of touch refused the write for good. With that mended, the seeds 1 to 20 all passed, on six cores each of a busy machine.
+
 No storm had caught a planted resend, since the loss of an answer alone is rare there. `TestAFollowersWriteWhoseAnswerIsDroppedLandsOnce` drops the
 answer to six kinds of write, and `test/planted` has that resend.
 
