@@ -1332,11 +1332,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [An outage makes `restore` start over](outage-makes-restore-start-over.md) |
 | 3 | fixed | [A node's pause from a path can outlast the trouble by a minute](pause-outlasts-its-trouble.md) |
 | 3 | fixed | [A pool keeps its connections to a stale replica](pool-stays-on-stale-replica.md) |
+| 3 | fixed | [The race detector crashes in a test in simulated time](race-detector-crashes-in-a-bubble.md) |
 | 3 | fixed | [A transaction under READ COMMITTED reads through a view that it has released](read-committed-reads-through-a-released-view.md) |
 | 3 | fixed | [A node's second address gets no datagrams](second-address-gets-no-datagrams.md) |
 | 3 | fixed | [A spatial index is listed as BTREE](spatial-index-is-listed-as-btree.md) |
 | 3 | fixed | [A join on a spatial relation ignores the index](spatial-join-ignores-index.md) |
 | 3 | fixed | [A relay whose dials to the voters are dropped holds hundreds of sockets](standbys-pile-up-sockets.md) |
+| 3 | fixed | [A node that stops during a copy reports an outage of its source](stopped-copy-blames-its-source.md) |
 | 3 | fixed | [The tests of summaries do not wait for the summarizer](test-outruns-the-summarizer.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |

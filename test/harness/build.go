@@ -119,6 +119,9 @@ func (b Builder) build(runtime Runtime, args []string, paths map[string]string) 
 	switch runtime {
 	case Race:
 		args, cgo = append(args, "-race"), "CGO_ENABLED=1"
+		if err := overlay.mendRaceRuntime(); err != nil {
+			return err
+		}
 	case Ordered:
 		if err := overlay.addOrderedRuntime(); err != nil {
 			return err

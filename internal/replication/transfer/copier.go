@@ -70,7 +70,7 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	if c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap || c.loadOverflowed.Load() ||
 		c.hasOnlyReplayed() || c.reached.Copy != 0 {
 		if err := c.takeCopies(ctx, roots, unfinished); err != nil {
-			return nil, err
+			return nil, cmp.Or(ctx.Err(), err) // a node that stops drops its volumes, which is no failure of their source
 		}
 	}
 	lease, err := c.resume(ctx, roots)
