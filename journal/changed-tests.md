@@ -851,3 +851,4 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `TestShipmentsThatFollowALostOneCrossTheLinkOnce` | It also runs with a relay that has a longer log | [Sharing a copy after a short log](a-copy-in-volumes.md) took its new relay off the path that it is about, and its planted bug went unnoticed in 12 orders of 12. That is caught in 10 of 10 again. Judged by its author alone, but the old case stays |
 | Three tests of the first search of an index; three stand-ins for Dolt | Their tables have no seal | As strict, with the same limits |
 | `TestEveryPrefixOfAHistoryIsWhole` | It knows a fourth kind of piece, and also finds the edge by asking | As strict |
+| `TestHugePagesTakeNoMemoryAndEndNearTheLimit`, which is new | It is left out under the race detector, whose shadow of 2 GiB of untouched heap is 4 GiB of resident memory | It runs unchanged in the ordinary runtime |

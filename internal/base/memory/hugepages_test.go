@@ -1,3 +1,6 @@
+// The race detector makes its shadow of every allocation resident, touched or not.
+//go:build !race
+
 package memory
 
 import (
