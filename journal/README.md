@@ -196,7 +196,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [missed-targets](missed-targets.md): what stood in the way of each target that it missed
 - [figures-of-the-third-release](figures-of-the-third-release.md): lossy links beside the second, and what is missed now
 - [where-the-lag-goes](where-the-lag-goes.md): the way of a change to the last replica, and what did not shorten it
-- [where-the-time-goes](where-the-time-goes.md): the stages of a real edit with 240 replicas on separate machines, and why the last are last
+- [where-the-time-goes](where-the-time-goes.md): the stages of a real edit with 240 replicas on separate machines, why the last are last, and what the changes to merges and the origin gained
 - [the-tail-is-a-crowd](the-tail-is-a-crowd.md): five more tries at it, and why none helped
 - [measuring-lag](measuring-lag.md): timing 240 replicas without slowing them
 - [benchmark-links](benchmark-links.md): slow links in the benchmark, from proxies to real packets

@@ -74,3 +74,45 @@ relaychain-check bench --cluster cluster.json --ca ca.pem --system relaychain --
 
 **Wrong guesses.** I expected one generator to do for all 240 replicas. At 100 changesets a second it saturated its own tunnel, and measured 11 s. Moved to the leader's machine, it failed three times, because it
 gives up on a connection that is silent for 2 s, which a lossy link soon causes. The runs of the first table used a build that waits for 30 s.
+
+## After the changes to merges, the origin and the flush
+
+### On one machine
+
+These are `9bfd3c15`'s three runs of [the main benchmark](../docs/performance.md#real-edits), with twelve replicas. The machine waited for its cores for at most 2 s of each minute, over all 32.
+
+| ms in each stage | Typical, about 20 rows | The slowest 1%, about 4,300 rows |
+|---|---|---|
+| The generator is late, and moves to the branch | 1.6, 1.6, 1.6 | 1.8, 1.9, 1.2 |
+| Statements | 3.1, 2.8, 2.7 | 31, 25, 28 |
+| `COMMIT` | 4.3, 4.4, 4.0 | 15, 13, 13 |
+| Until half of the replicas have given the rows; 40 are the link's | 44, 44, 44 | 59, 59, 58 |
+| Until 90% have | 1.1, 1.3, 1.1 | 3.3, 5.1, 3.5 |
+| Until the last has | 0.5, 0.4, 0.5 | 2.2, 4.0, 4.9 |
+
+The p99 was 88, 91 and 86 ms, against a limit of 47: within twice the limit, but **short of the target of 65.** What stands in the way is no tail. A big edit spends 28 ms in its statements, 14 in its commit and 19 on its
+bytes and at the replica, one after the other.
+
+Offered 600 changesets a second for 5 s on loopback, three voters, a relay and a replica did 485, 523 and 517, with a p99 of 1,136, 192 and 584 ms. `e9cc2ec0` did 220, 260 and 206 in alternating runs, with 4.4 to 6.1 s.
+The origin took 16 to 21 ms of CPU for each, against 28 to 33.
+
+### At full size
+
+**The question** was whether those gains reach 240 replicas, and whether [near couriers](near-couriers.md) cost a region of 40 anything. The setup was that of the first table, on other machines. `e9cc2ec0` ran first, and then
+`4cbf9f6a` on the same data, once each, for 40, 10 and 8 s. **These hosts were much busier,** and the worst machines changed from run to run, so the last two rows say little of the programs.
+
+| Median; p99, in ms from when it was due | 15 a second: before | After | 100: before | After | 200: before | After |
+|---|---|---|---|---|---|---|
+| It is confirmed | 16; 66 | 16; 64 | 45; 508 | **19; 96** | 141; 1,167 | **24; 94** |
+| Half of the relays show it | 58; 112 | 58; 110 | 89; 552 | 61; 149 | 184; 1,211 | 70; 142 |
+| Half of the replicas do | 61; 125 | 62; 117 | 95; 560 | 70; 168 | 317; 1,381 | 341; 859 |
+| 90% do | 68; 198 | 82; 295 | 114; 568 | 105; 287 | 1,329; 2,549 | 1,385; 2,672 |
+| The last does | 87; 319 | **125; 650** | 1,530; 2,991 | 245; 1,802 | 4,440; 6,011 | 3,388; 7,368 |
+| Percent that its host kept the worst relay waiting; the machine that was most often last | 28; 22 | 59; 47 | 34; 56 | 54; 46 | 51; 51 | 51; 36 |
+| Percent of its cores that the leader computed; a machine of replicas | 4; 6 | 4; 5 | 21; 35 | 19; 30 | 43; 60 | 31; 56 |
+
+- **The origin's cliff is gone at these rates.** Relays also sent less: 110 Mbit/s in place of 160 at 100 a second.
+- **At 15 a second the last replica was later than before.** One relay's host kept it waiting for 59% of the time, and its region was nearly always last. In the other five regions the last replica's median was
+  72 to 80 ms, against 70 to 74, and its p99 147 to 486 against 200 to 309. So near couriers may cost a few ms at the median. One run cannot tell that from the machines.
+- **Followers are now the limit.** At 200 a second a replica needs the whole of its one core, with both programs. The next step is to store a patch's script, and make leaves only when they are read.
+- A starved relay is not left, and delays its whole region.
