@@ -96,6 +96,9 @@ bytes and at the replica, one after the other.
 Offered 600 changesets a second for 5 s on loopback, three voters, a relay and a replica did 485, 523 and 517, with a p99 of 1,136, 192 and 584 ms. `e9cc2ec0` did 220, 260 and 206 in alternating runs, with 4.4 to 6.1 s.
 The origin took 16 to 21 ms of CPU for each, against 28 to 33.
 
+**350 a second for a minute,** on 3 million points, has no quiet run. In one it kept up, with a median of 171 ms and a p99 of 1,236, while the host kept the machine waiting for 248 s over its 32 cores. In two more that was about
+1,000 s, and they did not end within 140 s, the import included. The target of 100 ms is not shown.
+
 ### At full size
 
 **The question** was whether those gains reach 240 replicas, and whether [near couriers](near-couriers.md) cost a region of 40 anything. The setup was that of the first table, on other machines. `e9cc2ec0` ran first, and then
