@@ -31,9 +31,10 @@ that in the turn leaves a round in which a reset can slip by. So the check is ma
 |---|---|
 | Read the log since the merge began, for a forced move | Voters prune and copy their logs at different times, so they could disagree |
 | Keep the position of the last forced move of any ref | New state to agree on, and one branch that is often reset would fail all merges |
-| **A guard names a commit that the ref must reach** | Built. All that a ref reaches is on every voter |
+| A guard names a commit that the ref must reach, and each voter looks for it | Built first, since all that a ref reaches is on every voter. I forgot that [a promotion applies a log without its commits](bugs/promotion-revives-refused-merge.md) |
+| **The write's own voter looks for it, and the group keeps the last 32 refs that were forced** | Built. The verdict follows from the log alone, and a branch that is often reset takes one place |
 
-The voters read at most 512 commits for it. So the writer, in its turn, proves by the list of ancestors that the source's newest head
+The voter reads at most 512 commits for it. So the writer, in its turn, proves by the list of ancestors that the source's newest head
 reaches what it read, and names that head. The guard also keeps the merged commit a source of the patch: whoever has the ref has it.
 
 ## The stall of whole seconds

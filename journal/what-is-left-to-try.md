@@ -56,8 +56,6 @@ These come from independent, model-run tests of the fixes.
 - The newest commits by date still cost a walk over those of Dolt and of earlier releases, and blame is linear in the commits. See [long histories](long-histories.md).
 - A follower cannot rename or bring back a table whose rows already break a check, as a mirror's may. The voter takes them for new rows.
 - `wal.Log.startSegment` holds its lock across two syncs, and the leader's watch of its room waits for that.
-- A promotion accepts a merge in its unapplied log if [the check of its source](merging-a-moving-source.md) meets a commit that the node has lost. If the group had refused that merge, because a reset raced it, the node
-  would make an entry that the group never had, and refuse that branch's later writes in the same tail. That was only read. An exact cure needs the verdict to follow from the log alone.
 - Abandoned transactions fill the cache of nodes with trees that were built ahead: 2.4 GB after 6,000 with the default cache, and then no more.
 - A relay that is still copying seems to ask for another copy for each replica that falls behind: 147 MB for 51 MB of data, in one run with two paused replicas.
 - A new follower with a log of under 32 entries now takes a first copy at its first gap. Other short simulated tests may therefore no longer reach the fill by hash, as one did not.

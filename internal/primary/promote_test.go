@@ -234,6 +234,57 @@ func TestTheLogOfADeposedLeaderYieldsToAShorterOneOfALaterTerm(t *testing.T) {
 	})
 }
 
+// takeRaftLogOf leaves a stopped voter as if it had been sent another's entries, and not the chunks of big commits.
+func (n *node) takeRaftLogOf(other *node, isKnownCommitted bool) {
+	logged, err := wal.Read(disktest.Over(other.fs()), wal.DirIn(other.dir), 0)
+	require.NoError(n.rig, err)
+	if isKnownCommitted {
+		logged.Commit = logged.Entries[len(logged.Entries)-1].GetIndex()
+	}
+	record := consensus.Record{State: logged.State, Entries: logged.Entries, Reset: true}
+	require.NoError(n.rig, wal.Create(disktest.Over(n.fs()), wal.DirIn(n.dir), record))
+}
+
+func TestAPromotionGivesAMergeTheGroupsVerdictThoughItLacksTheSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, isRewritten := range []bool{true, false} {
+			r := newRig(t, 3, nil)
+			leader, others := r.roles()
+			slow := others[0]
+			main, side := leader.create("main", small), leader.create("side", small)
+			r.agree(main, side)
+			slow.stop()
+
+			merge := leader.link(main, r.graph.Edit(main.state.Target))
+			merge.Guards = []reflog.Guard{{Name: side.name, Incarnation: side.state.Incarnation, Reaches: side.state.Target}}
+			sourceHasMoved, outcome := make(chan struct{}), make(chan error)
+			go func() {
+				_, err := leader.writer.submitWrite(t.Context(), merge, order{after: sourceHasMoved})
+				outcome <- err
+			}()
+			synctest.Wait()
+			lacked := r.graph.Tree(big)
+			move := reflog.Update{Name: side.name, Expect: side.state, Target: lacked.Root, Force: isRewritten}
+			_, err := leader.submit(t.Context(), move, lacked.Chunks)
+			require.NoError(t, err)
+			close(sourceHasMoved)
+			if err := <-outcome; isRewritten {
+				require.ErrorAs(t, err, new(*reflog.ConflictError))
+			} else {
+				require.NoError(t, err)
+				main.state.Target = merge.Updates[0].Target
+			}
+			leader.edit(main, 2)
+			leader.stop()
+			others[1].stop()
+
+			slow.takeRaftLogOf(leader, true)
+			slow.promoteAndStart()
+			slow.shows(main)
+		}
+	})
+}
+
 func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, isKnownCommitted := range []bool{true, false} {
@@ -250,14 +301,7 @@ func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {
 			leader.stop()
 			others[1].stop()
 
-			// It has been sent the entries, and not the chunks of the big commit.
-			logged, err := wal.Read(disktest.Over(leader.fs()), wal.DirIn(leader.dir), 0)
-			require.NoError(t, err)
-			if isKnownCommitted {
-				logged.Commit = logged.Entries[len(logged.Entries)-1].GetIndex()
-			}
-			record := consensus.Record{State: logged.State, Entries: logged.Entries, Reset: true}
-			require.NoError(t, wal.Create(disktest.Over(slow.fs()), wal.DirIn(slow.dir), record))
+			slow.takeRaftLogOf(leader, isKnownCommitted)
 
 			plan := slow.plan()
 			require.Len(t, plan.Lost, 1)

@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/roster"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 const (
@@ -80,19 +81,40 @@ func (wr *writer) propose(ctx context.Context, p *reflog.Proposal, staged repo.S
 }
 
 // checkAhead refuses only by the latest state, since this voter may have yet to hear that a protection is lifted.
-func (wr *writer) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Proposal, error) {
-	check := func() (*reflog.Proposal, error) {
+func (wr *writer) checkAhead(ctx context.Context, p *reflog.Proposal) (checked *reflog.Proposal, err error) {
+	err = wr.checkCurrent(ctx, func(view *store.View) (err error) {
+		checked, err = wr.machine.CheckAhead(view, p)
+		return err
+	})
+	return checked, err
+}
+
+// checkReach proves the commits of a write's guards here, so that the group need only know what has been forced since.
+// The write has its ticket by now, so this voter has applied all that an earlier release did, which noted no rewrites.
+func (wr *writer) checkReach(ctx context.Context, w *command.Write) error {
+	if !w.HasReach() {
+		return nil
+	}
+	return wr.checkCurrent(ctx, func(view *store.View) error {
+		w.ReachedAt = view.Head().Position
+		return w.CheckReach(ctx, view, wr.opts.Format, view)
+	})
+}
+
+// checkCurrent repeats a check that refuses, once this voter has caught up.
+func (wr *writer) checkCurrent(ctx context.Context, check func(*store.View) error) error {
+	checkView := func() error {
 		view := wr.store.View()
 		defer view.Release()
-		return wr.machine.CheckAhead(view, p)
+		return check(view)
 	}
-	if checked, err := check(); !machine.IsRefusal(err) {
-		return checked, err
+	if err := checkView(); !machine.IsRefusal(err) {
+		return err
 	}
 	if err := wr.seat.barrier(ctx); err != nil {
-		return nil, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
-	return check()
+	return checkView()
 }
 
 func (wr *writer) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
@@ -154,6 +176,9 @@ func (wr *writer) submitWrite(ctx context.Context, w *command.Write, inTurn orde
 func isGuest(p *reflog.Proposal) bool { return p.Fencing.Ticket != reflog.Ticket{} }
 
 func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, inTurn order) (reflog.Position, error) {
+	if err := wr.checkReach(ctx, w); err != nil {
+		return 0, err
+	}
 	data := w.Encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",

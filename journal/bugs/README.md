@@ -13,6 +13,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A follower that has stopped at a fork deletes its directory for one wrong byte](follower-discards-only-copy.md) |
 | 1 | fixed | [A voter on a full disk exits when it tries to empty itself](full-voter-exits-when-emptying.md) |
 | 1 | fixed | [One wrong byte in an old record of an only primary's Raft log hangs it, and `promote` then drops confirmed writes](lone-primary-drops-raft-log.md) |
+| 1 | fixed | [A promotion lands a merge that the group refused, and loses the writes after it](promotion-revives-refused-merge.md) |
 | 1 | fixed | [The old members form a group again after a replacement](q5-old-members-form-a-group.md) |
 | 1 | fixed | [A former primary that comes back with its disk gets its vote before it has the new data](readded-voter-votes-before-copy.md) |
 | 1 | fixed | [`voter remove` can leave a confirmed commit on one voter of three](removed-voters-take-only-copies.md) |

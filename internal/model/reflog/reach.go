@@ -7,11 +7,16 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// maxReachReads bounds the commits that are read for one guard. It decides outcomes, so Raft logs depend on it.
+// maxReachReads bounds the commits that are read for one guard.
 const maxReachReads = 512
 
+// HasReach reports whether a guard names a commit.
+func (p *Proposal) HasReach() bool {
+	return slices.ContainsFunc(p.Guards, func(guard Guard) bool { return !guard.Reaches.IsZero() })
+}
+
 // CheckReach is the part of the guards that Next cannot check, since it takes commits. It fails with a *ConflictError
-// unless each guard's commit is found near its ref's target. All that a ref reaches is on each voter, so all agree.
+// unless each guard's commit is found near its ref's target.
 func (p *Proposal) CheckReach(ctx context.Context, refs Refs, format chunk.Format, chunks chunk.Getter) error {
 	for _, guard := range p.Guards {
 		if guard.Reaches.IsZero() {

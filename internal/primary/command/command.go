@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -31,7 +30,7 @@ import (
 //	chained write: the same, and then  count external(20)...
 //	decision: a write, and then its decision.Edit in CBOR
 //	watched write: a write, and then  count (pattern digest(16))...
-//	each, if its kind has the bit withReach, has a commit(20) after the incarnation of each guard
+//	each, if its kind has the bit withReach, has a commit(20) after the incarnation of each guard, and reachedAt after the last
 //	each, if its kind has the bit withAuthor, ends in:  user account
 //	and after that, with the bit withOrigin, in:  follower run(8) ticket
 //	order: CBOR
@@ -93,6 +92,8 @@ type Write struct {
 	Unpacked *bundle.Contents
 	// term, if not zero, is the only one in which a chained write of an earlier release makes an entry.
 	Term uint64
+	// ReachedAt is a position at which the ref of each guard reached that guard's commit.
+	ReachedAt reflog.Position
 	// Edit is set for a decision, whose proposal is a decision.Blank.
 	Edit []byte
 }
@@ -190,12 +191,15 @@ func (w *Write) Encode() []byte {
 		}
 	}
 	b = binary.AppendUvarint(b, uint64(len(w.Guards)))
-	hasReach := slices.ContainsFunc(w.Guards, func(guard reflog.Guard) bool { return !guard.Reaches.IsZero() })
+	hasReach := w.HasReach()
 	for _, guard := range w.Guards {
 		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
 		if hasReach {
 			b = append(b, guard.Reaches[:]...)
 		}
+	}
+	if hasReach {
+		b = binary.AppendUvarint(b, uint64(w.ReachedAt))
 	}
 	b = codec.AppendBytes(b, w.Bundle)
 	if w.Chained {
@@ -329,6 +333,9 @@ func DecodeWrite(data []byte) (*Write, error) {
 		if data[0]&withReach != 0 {
 			r.Fill(w.Guards[i].Reaches[:])
 		}
+	}
+	if data[0]&withReach != 0 {
+		w.ReachedAt = reflog.Position(r.Uvarint())
 	}
 	w.Bundle, w.Chained = r.Bytes(), kind == commandChainedWrite
 	if w.Chained {

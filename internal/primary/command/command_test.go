@@ -26,7 +26,7 @@ func sampleWrite() *Write {
 			},
 			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}, {Name: "d", Incarnation: 8, Reaches: chunk.Addr{9}}},
 		},
-		Bundle: []byte("bundle"), ShippedBytes: 99,
+		Bundle: []byte("bundle"), ShippedBytes: 99, ReachedAt: 300,
 	}
 }
 

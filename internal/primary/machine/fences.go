@@ -19,6 +19,8 @@ type Fences struct {
 	// command.Fence, since some voters may have applied the entries before that under a release without tenures.
 	Tenure  uint64  `cbor:",omitempty"`
 	Origins Origins `cbor:",omitempty"`
+	// Rewrites void the merges of what a ref has taken back.
+	Rewrites Rewrites `cbor:",omitzero"`
 }
 
 // after returns the fences that an order leaves, which has a Raft index.

@@ -214,9 +214,7 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 		entry, err = m.Next(view, w)
 	}
 	if err == nil {
-		if err = w.CheckReach(ctx, view, m.format, view); m.mayLack && m.isLost(err) {
-			err = nil
-		}
+		err = s.Fences.Rewrites.check(w)
 	}
 	if IsRefusal(err) {
 		s.outcome.Err = err
@@ -237,6 +235,9 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	s.batch = store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits, ShowFirst: showFirst}
 	s.outcome.Position, s.outcome.ChunkBytes, s.dating = entry.Position, int64(s.batch.Size()), dated
 	s.logBytes += int64(len(entry.Bytes())+len(p.Bundle)) + p.ShippedBytes
+	if rewrites, changed := s.Fences.Rewrites.after(entry); changed {
+		s.Fences.Rewrites, s.groupChanged = rewrites, true
+	}
 	return err
 }
 

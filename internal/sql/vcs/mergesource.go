@@ -18,7 +18,7 @@ import (
 // mergeSource is the ref from which a merge has its other side. It does not exist in a merge by hash.
 type mergeSource struct {
 	Read reflog.LiveRef
-	// Latest is the last target that was seen to reach the one that was read. Voters look for it only near the head.
+	// Latest is the last target that was seen to reach the one that was read. The voter looks for it only near the head.
 	Latest chunk.Addr
 }
 
