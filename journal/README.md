@@ -127,6 +127,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [writers-on-one-branch](writers-on-one-branch.md): taking turns instead of retrying
 - [foreign-keys](foreign-keys.md): checks and cascades, also in replays and merges
 - [finishing-a-merge](finishing-a-merge.md): conflicts without a working set
+- [conflicts-by-cell](conflicts-by-cell.md): a winner takes only the cells that conflict, and the preview tries the merge
 - [commits-that-own-earlier-writes](commits-that-own-earlier-writes.md): `dolt_commit` after autocommit, without a working set or a rewrite
 - [history-queries](history-queries.md): Dolt's diff, log and blame tables
 - [rows-in-the-feed](rows-in-the-feed.md): the rows of each change, in pages

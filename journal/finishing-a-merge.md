@@ -8,7 +8,8 @@ previews the clashes and gives the choice to the merge, which stays one atomic s
 not for each row, and that a script which calls `dolt_conflicts_resolve` has to change.
 
 The preview is the row merge itself, with the writes left out, so the two cannot disagree. It must run on a replica, which cannot stage
-chunks, yet it makes some: merged ancestors, and large merged documents. Those go to 64 MiB of memory, behind a cache of its own.
+chunks, yet it makes some: merged ancestors, and large merged documents. Those go to 16 MiB of memory and then to a temporary file, behind a cache of its own.
+A winner [takes only the cells that conflict](conflicts-by-cell.md).
 
 The row merge swaps its sides in two places, to edit the side that changed more or that changed the schema. Until now nothing
 in a merge of branches cared which was which. "Ours" does, so the merge now tracks both swaps, and a test forces each.

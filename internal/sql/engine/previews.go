@@ -29,10 +29,11 @@ func (c *call) conflictSummary() (*computedTable, error) {
 	}
 	schema := slices.Concat(texts("table"), nullable(types.Uint64, "num_data_conflicts", "num_schema_conflicts"))
 	return &computedTable{schema: schema, rows: emitting(func(ctx *sql.Context, _ conditions, emit emitter) error {
-		for name, err := range preview.Tables(ctx) {
-			if err != nil {
-				return err
-			}
+		names, err := preview.Tables(ctx)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
 			count, err := countConflicts(ctx, preview, name)
 			if _, whole := errors.AsType[*table.ClashError](err); whole {
 				err = emit(sql.Row{name, nil, uint64(1)})
@@ -111,7 +112,7 @@ func (s conflictShape) schema() sql.Schema {
 	if s.ours.IsKeyless() {
 		schema = append(schema, nullable(types.Uint64, "base_cardinality", "our_cardinality", "their_cardinality")...)
 	}
-	return schema
+	return append(schema, texts("violation")...)
 }
 
 func (s conflictShape) row(theirCommit string, c table.Conflict) sql.Row {
@@ -130,15 +131,22 @@ func (s conflictShape) row(theirCommit string, c table.Conflict) sql.Row {
 	if s.ours.IsKeyless() {
 		row = append(row, c.Base.Copies, c.Ours.Copies, c.Theirs.Copies)
 	}
-	return row
+	if c.Violation == "" {
+		return append(row, nil)
+	}
+	return append(row, c.Violation)
 }
 
 func conflictKind(base, side table.RowVersion) string {
 	switch {
+	case base.Values == nil && side.Values == nil:
+		return "none"
 	case base.Values == nil:
 		return "added"
 	case side.Values == nil:
 		return "removed"
+	case side.IsAsInBase:
+		return "none"
 	}
 	return "modified"
 }

@@ -111,7 +111,9 @@ type merger struct {
 	replayable, retagged bool
 	editBytes            int
 	// preview, if set, is given the rows that clash, and no rows are merged.
-	preview func(Conflict) bool
+	preview *preview
+	// trial, if set, takes the rows that break a constraint, and the merge goes on.
+	trial *trial
 	// shape, if set, is only given the layout in which the rows of the base would be compared.
 	shape func(*layout.Layout)
 }

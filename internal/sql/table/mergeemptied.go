@@ -97,10 +97,11 @@ func (r *rowMerger) findElsewhere(ctx *sql.Context, side *contents, row layout.R
 	return side.maps[0].Find(ctx, &r.root.storage, side.layout.Primary, row.Key)
 }
 
-// settleOldValue gives the row to the winner, or records its clash.
+// settleOldValue gives the cells in doubt to the winner, or records its clash.
 func (r *rowMerger) settleOldValue(ctx *sql.Context, row doubtedRow, visit func(before, after layout.Row) error) error {
-	winner, err := r.winners.of(r.name), row.clash
-	if winner != 0 && (winner == Ours) != r.swapped {
+	winner, err := r.winner(), row.clash
+	r.trial.noteConflict()
+	if winner == Ours {
 		return nil
 	}
 	var theirs layout.Row
@@ -109,13 +110,17 @@ func (r *rowMerger) settleOldValue(ctx *sql.Context, row doubtedRow, visit func(
 	} else if winner != 0 {
 		_, theirs, err = r.withoutOldValues(ctx, row.restated, row.restated)
 	}
-	if err == nil && theirs.Exists() {
+	if err == nil && theirs.Exists() && (!r.ours.layout.Keyless || r.standIn != nil) {
+		theirs, err = r.mixOrTake(ctx, theirs, row.ours, theirs)
+	} else if err == nil && theirs.Exists() {
 		err = r.check(ctx, theirs)
 	}
 	if err == nil {
 		err = visit(row.ours, theirs)
 	}
-	if isRowClash(err) {
+	if isRowClash(err) && r.trial != nil {
+		err = r.trial.note(r.name, r.ours.layout, row.ours.Key, err.Error())
+	} else if isRowClash(err) {
 		err = r.clash("table %s, row %s: %v", r.name, r.root.describeRow(ctx, r.name, r.ours.layout, row.ours), err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -219,7 +220,7 @@ func (s *orphanSearch) testNewReferences(ctx *sql.Context, without, with end) er
 		row := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
 		reference := with.reference(row)
 		old := without.reference(layout.Row{Key: difference.From.Key, Value: difference.From.Value})
-		if reference == nil || slices.Equal(reference, old) || slices.Equal(reference, s.last) {
+		if reference == nil || slices.Equal(reference, old) || slices.Equal(reference, s.last) && s.trial == nil {
 			continue
 		}
 		s.last = reference
@@ -245,8 +246,12 @@ func (s *orphanSearch) test(ctx *sql.Context, at end, row layout.Row, reference 
 		return err
 	}
 	key := s.merged.key
-	return s.clash("table %s: foreign key %s would refer to %s, which table %s no longer has",
-		key.Child.Table, key.Name, describeKey(ctx, at.table.layout, at.columns, values), key.Parent.Table)
+	reason := fmt.Sprintf("foreign key %s would refer to %s, which table %s no longer has",
+		key.Name, describeKey(ctx, at.table.layout, at.columns, values), key.Parent.Table)
+	if s.trial != nil {
+		return s.trial.note(at.name, at.table.layout, row.Key, reason)
+	}
+	return s.clash("table %s: %s", key.Child.Table, reason)
 }
 
 // isOrphan reports whether a child has a reference that no parent has. Both tables must be settled.

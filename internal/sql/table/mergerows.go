@@ -252,15 +252,17 @@ func (r *rowMerger) put(ctx *sql.Context, before, after layout.Row) error {
 
 // eachChange visits each row that the merge changes in ours, and records the clashes.
 func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout.Row) error) error {
-	err := r.theirChanges(ctx, func(_ []byte, base, theirs layout.Row) error {
+	err := r.theirChanges(ctx, func(key []byte, base, theirs layout.Row) error {
 		before, after, err := r.resolve(ctx, base, theirs)
-		if isConflict(err) && r.winners.of(r.name) != 0 {
-			before, after, err = r.settle(ctx, base, theirs, r.winners.of(r.name))
+		if isConflict(err) && r.winner() != 0 {
+			before, after, err = r.settle(ctx, base, theirs)
 		}
 		if err == nil && !sameRow(before, after) {
 			err = visit(before, after)
 		}
-		if isRowClash(err) {
+		if isRowClash(err) && r.trial != nil {
+			err = r.trial.note(r.name, r.theirs.layout, key, err.Error())
+		} else if isRowClash(err) {
 			err = r.clash("table %s, row %s: %v", r.name, r.describe(ctx, base, theirs), err)
 		}
 		return err
@@ -361,7 +363,7 @@ func (r *rowMerger) join(ctx *sql.Context, base, ours, theirs layout.Row) (layou
 	case !ours.Exists() || !theirs.Exists():
 		return layout.Row{}, rowClash("one side deleted it and the other changed it")
 	}
-	return r.mergeCells(ctx, base, ours, theirs)
+	return r.mergeCells(ctx, base, ours, theirs, 0)
 }
 
 // findOurs finds our row for a change in our layout. identified is false if only its values tell that row from others.
@@ -401,49 +403,6 @@ func strictly(ctx *sql.Context, evaluate func() error) error {
 		return rowClash(newest[i].Message)
 	}
 	return nil
-}
-
-// mergeCells takes each column from the side that changed it.
-func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
-	if err := r.refuseStrangers(ctx, base, ours, theirs); err != nil {
-		return layout.Row{}, err
-	}
-	coder := r.writer.coder
-	values, err := coder.Decode(ctx, ours)
-	if err != nil {
-		return layout.Row{}, err
-	}
-	for i, column := range r.ours.layout.Columns {
-		agree, err1 := coder.Same(ctx, i, ours, theirs)
-		theyKept, err2 := coder.Same(ctx, i, base, theirs)
-		weKept, err3 := coder.Same(ctx, i, base, ours)
-		switch err := errors.Join(err1, err2, err3); {
-		case err != nil:
-			return layout.Row{}, err
-		case column.Generated || agree || theyKept && base.Exists():
-		case !base.Exists():
-			return layout.Row{}, rowClash("both sides added it, with different values of " + column.Name)
-		case !weKept:
-			document, err := r.mergeDocument(ctx, column, base, ours, theirs)
-			if err != nil {
-				return layout.Row{}, err
-			} else if document == nil {
-				return layout.Row{}, rowClash("both sides changed " + column.Name)
-			}
-			values[i] = document
-		default:
-			if values[i], err = column.Codec.Decode(ctx, &r.root.storage, theirs.At(column.Place)); err != nil {
-				return layout.Row{}, err
-			}
-		}
-	}
-	if err := r.regenerate(ctx, values, ours, theirs); err != nil {
-		return layout.Row{}, err
-	}
-	if err := strictly(ctx, func() error { return coder.Check(ctx, values) }); err != nil {
-		return layout.Row{}, err
-	}
-	return coder.Encode(ctx, values, layout.Row{})
 }
 
 // regenerate computes only the generated columns whose inputs are those of neither side.

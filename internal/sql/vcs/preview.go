@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
 
 // Preview is a merge that is only looked at. It needs no right to write, and works on any node.
@@ -20,6 +22,8 @@ type Preview struct {
 	Base, Ours, Theirs *commit.Commit
 	Store              table.Store
 	branches           table.Branches
+	// violations is nil until they are first needed.
+	violations table.Violations
 }
 
 // PreviewMerge prepares to merge theirs into ours, which are revisions relative to at.
@@ -32,7 +36,7 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 	if err != nil {
 		return nil, err
 	}
-	room := &scratch{under: t.view, chunks: map[chunk.Addr][]byte{}}
+	room := newScratch(t.view, t.files)
 	// What the preview makes must stay out of the node's cache, which holds only what can be read again.
 	m := merging{chunks: room, walks: new([]*walk), store: table.Store{
 		Cache: table.NewCache(previewCacheBytes), Chunks: room, Files: t.files,
@@ -54,14 +58,39 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 	return &Preview{Base: base, Ours: into.Commit, Theirs: from.Commit, Store: m.store, branches: branches}, nil
 }
 
-// Tables yields the names of the tables that may clash.
-func (p *Preview) Tables(ctx context.Context) iter.Seq2[string, error] {
-	return p.branches.Tables(ctx, p.Store)
+// Tables lists the names of the tables that may clash.
+func (p *Preview) Tables(ctx *sql.Context) ([]string, error) {
+	if err := p.findViolations(ctx); err != nil {
+		return nil, err
+	}
+	names := slices.Collect(maps.Keys(p.violations))
+	for name, err := range p.branches.Tables(ctx, p.Store) {
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 // Conflicts yields the rows of a table that the merge could not settle.
 func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[table.Conflict, error] {
-	return table.Conflicts(ctx, p.Store, p.branches, name)
+	if err := p.findViolations(ctx); err != nil {
+		return func(yield func(table.Conflict, error) bool) { yield(table.Conflict{}, err) }
+	}
+	return table.Conflicts(ctx, p.Store, p.branches, name, p.violations)
+}
+
+func (p *Preview) findViolations(ctx *sql.Context) error {
+	if p.violations != nil {
+		return nil
+	}
+	found, err := table.FindViolations(ctx, p.Store, p.branches)
+	if err == nil {
+		p.violations = found
+	}
+	return err
 }
 
 // BaseColumns gives those of the base's rows in the conflicts. They are zero if there can be none.
@@ -71,25 +100,40 @@ func (p *Preview) BaseColumns(ctx *sql.Context, name string) (table.Columns, err
 
 const (
 	previewCacheBytes = 4 << 20
-	maxScratchBytes   = 64 << 20
+	scratchMemory     = 16 << 20
 )
 
-// scratch keeps in memory the chunks that a preview makes: those of merged ancestors, and of large merged values.
+// scratch keeps the chunks that a preview makes, the first in memory and the rest in the transaction's temporary files.
 type scratch struct {
 	under  chunk.Getter
 	mu     sync.Mutex
 	chunks map[chunk.Addr][]byte
 	size   int
+
+	shelf   edits.Shelf
+	shelved map[chunk.Addr]edits.Shelved
+	failure error
+}
+
+func newScratch(under chunk.Getter, files *edits.Files) *scratch {
+	return &scratch{under: under, chunks: map[chunk.Addr][]byte{}, shelf: edits.Shelf{Files: files}, shelved: map[chunk.Addr]edits.Shelved{}}
 }
 
 func (s *scratch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	s.mu.Lock()
-	data, made := s.chunks[addr]
-	s.mu.Unlock()
-	if made {
-		return data, nil
+	if data, err := s.own(addr); data != nil {
+		return data, err
 	}
 	return s.under.Get(ctx, addr)
+}
+
+// own gives nil for a chunk that the preview has not made.
+func (s *scratch) own(addr chunk.Addr) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at, isShelved := s.shelved[addr]; isShelved {
+		return s.shelf.Get(at)
+	}
+	return s.chunks[addr], nil
 }
 
 // IsCold implements chunk.Remote, so that a node which lacks history fetches it in few rounds.
@@ -109,12 +153,13 @@ func (s *scratch) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
 func (s *scratch) PutChunk(_ context.Context, c chunk.Chunk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, made := s.chunks[c.Addr]; !made {
-		s.size += len(c.Data)
-		if s.size > maxScratchBytes {
-			return fmt.Errorf("the preview needs over %d MiB of merged data", maxScratchBytes>>20)
-		}
-		s.chunks[c.Addr] = slices.Clone(c.Data)
+	if _, isShelved := s.shelved[c.Addr]; isShelved || s.chunks[c.Addr] != nil || s.failure != nil {
+		return s.failure
 	}
-	return nil
+	if s.size += len(c.Data); s.size <= scratchMemory {
+		s.chunks[c.Addr] = slices.Clone(c.Data)
+	} else {
+		s.shelved[c.Addr], s.failure = s.shelf.Put(c.Data)
+	}
+	return s.failure
 }

@@ -3,10 +3,10 @@ package jsondoc
 import "reflect"
 
 // ThreeWay joins two changes to a document. Objects merge key by key, at any depth. Anything else, an array too,
-// merges only if at most one side changed it, or both made the same change.
-func ThreeWay(base, ours, theirs Value) (merged Value, ok bool) {
-	result, ok := mergeMember(optional{base, true}, optional{ours, true}, optional{theirs, true})
-	return result.value, ok
+// merges only if at most one side changed it, or both made the same change. Where they conflict, the result is as in ours.
+func ThreeWay(base, ours, theirs Value) (merged Value, conflicts bool) {
+	result, conflicts := mergeMember(optional{base, true}, optional{ours, true}, optional{theirs, true})
+	return result.value, conflicts
 }
 
 // optional tells a key that is absent from one whose value is null.
@@ -25,17 +25,17 @@ func (m optional) same(other optional) bool {
 	return m.present == other.present && reflect.DeepEqual(m.value, other.value)
 }
 
-func mergeMember(base, ours, theirs optional) (_ optional, ok bool) {
+func mergeMember(base, ours, theirs optional) (_ optional, conflicts bool) {
 	if ours.same(base) {
-		return theirs, true
+		return theirs, false
 	} else if theirs.same(base) || theirs.same(ours) {
-		return ours, true
+		return ours, false
 	}
 	was, wasObject := base.value.(Object)
 	our, oursIsObject := ours.value.(Object)
 	their, theirsIsObject := theirs.value.(Object)
 	if !wasObject || !oursIsObject || !theirsIsObject {
-		return optional{}, false
+		return ours, true
 	}
 	merged := Object{}
 	for i, side := range []Object{our, their} {
@@ -43,13 +43,11 @@ func mergeMember(base, ours, theirs optional) (_ optional, ok bool) {
 			if i > 0 && memberOf(our, key).present {
 				continue
 			}
-			member, ok := mergeMember(memberOf(was, key), memberOf(our, key), memberOf(their, key))
-			if !ok {
-				return optional{}, false
-			} else if member.present {
+			member, inConflict := mergeMember(memberOf(was, key), memberOf(our, key), memberOf(their, key))
+			if conflicts = conflicts || inConflict; member.present {
 				merged[key] = member.value
 			}
 		}
 	}
-	return optional{merged, true}, true
+	return optional{merged, true}, conflicts
 }

@@ -1,0 +1,167 @@
+package table
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Conflict is a row that both sides of a merge changed in ways that do not join, or that would break a constraint.
+type Conflict struct {
+	// Key is the row's stored key.
+	Key                []byte
+	Base, Ours, Theirs RowVersion
+	// Violation says which constraint it would break, if any.
+	Violation string
+}
+
+// RowVersion is a row on one side, in that side's layout. It is zero if the side lacks the row.
+type RowVersion struct {
+	Values sql.Row
+	Copies uint64
+	// IsAsInBase says that the side has left a row alone, which only breaks a constraint.
+	IsAsInBase bool
+}
+
+// Conflicts yields the rows that would clash in one table, whose name must be as stored. If the table clashes
+// as a whole, as when both sides changed its schema, the error is a *ClashError.
+// The store takes only large values that merged.
+func Conflicts(ctx *sql.Context, store Store, branches Branches, name string, broken Violations) iter.Seq2[Conflict, error] {
+	return func(yield func(Conflict, error) bool) {
+		m, err := newMerger(ctx, store, branches)
+		if err == nil {
+			m.preview = &preview{show: func(c Conflict) bool { return yield(c, nil) }, unshown: maps.Clone(broken[name])}
+			err = m.mergeTable(ctx, name)
+		}
+		if err == nil && len(m.clashes) == 0 && len(m.preview.unshown) > 0 { // only one side has changed the table
+			var stored trio
+			if stored, err = m.trioNamed(ctx, name); err == nil {
+				err = (&rowMerger{trio: stored}).listViolations(ctx)
+			}
+		}
+		if err == nil && len(m.clashes) > 0 {
+			err = &ClashError{Clashes: m.clashes}
+		}
+		if err != nil && !errors.Is(err, errPreviewEnded) {
+			yield(Conflict{}, err)
+		}
+	}
+}
+
+// BaseColumns gives those of Conflict.Base. They are zero if no row of the table can clash.
+func BaseColumns(ctx *sql.Context, store Store, branches Branches, name string) (columns Columns, _ error) {
+	m, err := newMerger(ctx, store, branches)
+	if err == nil {
+		m.shape = func(l *layout.Layout) { columns = DiffSide{Name: name, Layout: l}.Columns(ctx) }
+		err = m.mergeTable(ctx, name)
+	}
+	if errors.Is(err, errPreviewEnded) {
+		err = nil
+	}
+	return columns, err
+}
+
+// preview is the state of Conflicts.
+type preview struct {
+	show func(Conflict) bool
+	// unshown has the table's violations that are yet to be shown.
+	unshown map[string]brokenRow
+}
+
+var errPreviewEnded = errors.New("no more conflicts are wanted")
+
+// listConflicts takes the place of apply in a preview.
+func (r *rowMerger) listConflicts(ctx *sql.Context) error {
+	err := r.theirChanges(ctx, func(key []byte, base, theirs layout.Row) error {
+		_, breaks := r.preview.unshown[string(key)]
+		if _, _, err := r.resolve(ctx, base, theirs); !isConflict(err) && !breaks {
+			if err != nil && !isRowClash(err) {
+				return err
+			}
+			return ctx.Err()
+		}
+		ours, err := r.ourRow(ctx, base, theirs)
+		if err != nil && !isRowClash(err) {
+			return err
+		}
+		return r.showConflict(ctx, key, base, ours, theirs)
+	})
+	if err == nil {
+		err = r.ourOldValues(ctx, func(row doubtedRow) error {
+			return r.showConflict(ctx, row.ours.Key, row.base, row.ours, row.base)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return r.listViolations(ctx)
+}
+
+// listViolations shows those that are left, whose rows are not among their changes.
+func (r *rowMerger) listViolations(ctx *sql.Context) error {
+	for _, key := range slices.Sorted(maps.Keys(r.preview.unshown)) {
+		var rows [3]layout.Row
+		for i, side := range []*contents{r.base, r.ours, r.theirs} {
+			if side == nil || !ordersAlike(side.layout, r.preview.unshown[key].layout) {
+				continue
+			}
+			var err error
+			if rows[i], err = side.maps[0].Find(ctx, &r.root.storage, side.layout.Primary, []byte(key)); err != nil {
+				return err
+			}
+		}
+		if err := r.showConflict(ctx, []byte(key), rows[0], rows[1], rows[2]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rowMerger) showConflict(ctx *sql.Context, key []byte, base, ours, theirs layout.Row) error {
+	conflict := Conflict{Key: key, Violation: r.preview.unshown[string(key)].reason}
+	delete(r.preview.unshown, string(key))
+	var errs [3]error
+	conflict.Base, errs[0] = r.version(ctx, r.base, base)
+	conflict.Ours, errs[1] = r.version(ctx, r.ours, ours)
+	conflict.Theirs, errs[2] = r.version(ctx, r.theirs, theirs)
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	if conflict.Violation != "" {
+		conflict.Ours.IsAsInBase, conflict.Theirs.IsAsInBase = sameRow(base, ours), sameRow(base, theirs)
+	}
+	if r.swapped {
+		conflict.Ours, conflict.Theirs = conflict.Theirs, conflict.Ours
+	}
+	if !r.preview.show(conflict) {
+		return errPreviewEnded
+	}
+	return nil
+}
+
+func (r *rowMerger) version(ctx *sql.Context, side *contents, row layout.Row) (v RowVersion, err error) {
+	if !row.Exists() {
+		return v, nil
+	}
+	coder := r.coders[side.layout]
+	if coder == nil && r.writer != nil {
+		coder = r.writer.coder
+	} else if coder == nil {
+		coder = newCoder(side.layout, r.name, &r.root.storage)
+	}
+	v.Values, v.Copies, err = decodeCopies(ctx, coder, side.layout, row)
+	return v, err
+}
+
+// ourRow finds our row for one of their changes.
+func (r *rowMerger) ourRow(ctx *sql.Context, base, theirs layout.Row) (ours layout.Row, err error) {
+	if base, theirs, err = r.convertBoth(ctx, base, theirs); err == nil {
+		ours, _, err = r.findOurs(ctx, base, theirs)
+	}
+	return ours, err
+}

@@ -1,0 +1,104 @@
+package table
+
+import (
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Only a merge that is carried out shows whether its result breaks a unique key, a foreign key or a check. So a preview
+// tries the merge, once for each side that could win.
+
+// maxViolations bounds the rows that one trial finds.
+const maxViolations = 10_000
+
+// Violations has the rows for which a merge would be refused, by table and stored key.
+type Violations map[string]map[string]brokenRow
+
+type brokenRow struct {
+	// layout is that of the key.
+	layout *layout.Layout
+	reason string
+}
+
+// trial collects the violations of one merge.
+type trial struct {
+	found Violations
+	count int
+	// hadConflict says that another winner could give another result.
+	hadConflict bool
+}
+
+var errTrialEnded = errors.New("no more violations are wanted")
+
+func (t *trial) note(table string, l *layout.Layout, key []byte, reason string) error {
+	if t.found.add(table, string(key), brokenRow{l, reason}) {
+		t.count++
+	}
+	if t.count == maxViolations {
+		return errTrialEnded
+	}
+	return nil
+}
+
+// noteConflict may be called on nil.
+func (t *trial) noteConflict() {
+	if t != nil {
+		t.hadConflict = true
+	}
+}
+
+// add keeps the first reason of each row.
+func (v Violations) add(table, key string, broken brokenRow) (isNew bool) {
+	if _, known := v[table][key]; known {
+		return false
+	} else if v[table] == nil {
+		v[table] = map[string]brokenRow{}
+	}
+	v[table][key] = broken
+	return true
+}
+
+// FindViolations takes a store whose chunks may be thrown away. A reason that holds for only one winner names its flag.
+func FindViolations(ctx *sql.Context, store Store, branches Branches) (Violations, error) {
+	ifOurs, err := tryMerge(ctx, store, branches, Ours)
+	if err != nil || !ifOurs.hadConflict {
+		return ifOurs.found, err
+	}
+	ifTheirs, err := tryMerge(ctx, store, branches, Theirs)
+	if err != nil {
+		return nil, err
+	}
+	all := Violations{}
+	all.addOf(ifOurs.found, ifTheirs.found, "with --ours: ")
+	all.addOf(ifTheirs.found, ifOurs.found, "with --theirs: ")
+	return all, nil
+}
+
+// addOf adds the violations under one winner, and marks those that the other does not have.
+func (v Violations) addOf(own, other Violations, mark string) {
+	for table, rows := range own {
+		for key, broken := range rows {
+			if _, either := other[table][key]; !either {
+				broken.reason = mark + broken.reason
+			}
+			v.add(table, key, broken)
+		}
+	}
+}
+
+// tryMerge ignores the clashes of whole tables, which the preview finds by itself.
+func tryMerge(ctx *sql.Context, store Store, branches Branches, winner Side) (*trial, error) {
+	t := &trial{found: Violations{}}
+	m, err := newMerger(ctx, store, branches)
+	if err == nil {
+		m.winners, m.trial = Winners{AnyTable: winner}, t
+		err = m.merge(ctx)
+	}
+	if _, clashes := errors.AsType[*ClashError](err); clashes || errors.Is(err, errTrialEnded) {
+		err = nil
+	}
+	return t, err
+}
