@@ -49,7 +49,7 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("remote_chunks_total", "Chunks that transactions got from upstream.", node.RemoteChunks)
 	out.gauge("oldest_position", "The position after which the node has the log.", float64(node.Oldest))
 	out.gauge("floor_position", "The position up to which the log may be pruned.", float64(node.Floor))
-	out.gauge("refs", "Live branches and tags.", float64(stored.Refs))
+	out.gauge("refs", "Live branches and tags.", float64(node.Refs))
 	out.gauge("chunks", "Stored chunks.", float64(stored.Chunks))
 	out.gauge("disk_bytes", "Size of the data directory.", float64(stored.DiskBytes))
 	out.counter("repairs_total", "Damaged chunks that were fetched again.", stored.Repairs)
@@ -66,7 +66,8 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("sql_direct_queries_total", "SQL statements that needed no planning.", sql.Direct)
 	out.counter("sql_errors_total", "SQL statements that failed.", sql.Errors)
 	out.histogram("sql_statement_seconds", "How long SQL statements took.", s.sql.Times())
-	out.histogram("lag_seconds", "From the time of an entry until this node showed it.", s.store.Lag())
+	out.histogram("lag_seconds", "From the time of an entry until this node showed it.", s.store.Lag().Summary())
+	out.gauge("own_delay_seconds", "How long work waits for this node itself, as when it lacks CPU.", node.OwnDelay.Seconds())
 	for _, upstream := range node.Upstreams {
 		out.gauge("upstream_connected", "1 if the link is up.", oneIf(upstream.Connected), "address", upstream.Address)
 	}
@@ -114,6 +115,10 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 	countLost(out, cluster.Lost)
 	out.countByKind("cluster_faults", "Faults of all members.", faults)
 	collectRegions(out, cluster.Nodes)
+	if lag := cluster.Lag; lag != nil {
+		out.gauge("cluster_worst_lag_seconds", "The worst lag of a relay or replica, silent ones included.", lag.Worst.Seconds())
+		out.gauge("cluster_median_lag_seconds", "The middle one of their mean lags.", lag.Median.Seconds())
+	}
 }
 
 // collectRegions counts followers by the first upstream that they list, which stays the same when they fail over.

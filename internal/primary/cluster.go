@@ -23,10 +23,16 @@ func (l *leadership) describe(ctx context.Context, _ struct{}) (status.Cluster, 
 	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
 	defer cancel()
 	unconfirmed := l.seat.checkCurrent(ctx) != nil
+	cluster, err := l.picture()
+	cluster.Unconfirmed, cluster.LagHistory = unconfirmed, l.lags.history.Points()
+	return cluster, err
+}
+
+func (l *leadership) picture() (status.Cluster, error) {
 	self := l.ownStatus()
 	cluster := status.Cluster{
 		ID: l.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: l.name,
-		Holes: l.store.Head().Holes(), Setbacks: l.store.Head().Setbacks, Unconfirmed: unconfirmed,
+		Holes: l.store.Head().Holes(), Setbacks: l.store.Head().Setbacks,
 	}
 	err := l.leading(func(t *term) {
 		t.voters[l.name] = voterStatus{Node: self, at: time.Now()}
@@ -36,7 +42,7 @@ func (l *leadership) describe(ctx context.Context, _ struct{}) (status.Cluster, 
 		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
 		cluster.Lingering = t.tracker.Lingering(t.roster, t.now)
 		cluster.Strangers = l.mayHaveUnknownReplicas(t, self)
-		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), l.describeTransfers(t)
+		cluster.UnixMilli, cluster.Transfers = l.logTime(l.name).Time.UnixMilli(), l.describeTransfers(t)
 		if err := l.seat.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
 		}
@@ -50,6 +56,9 @@ func (l *leadership) describe(ctx context.Context, _ struct{}) (status.Cluster, 
 			}
 		}
 	})
+	if err == nil {
+		l.lags.complete(&cluster, l.store)
+	}
 	return cluster, err
 }
 
@@ -68,7 +77,7 @@ func (l *leadership) describeTransfers(t *term) (transfers []status.Transfer) {
 
 func (t *term) describeVoters() (voters []status.Member) {
 	for _, m := range t.Members {
-		voter := status.Member{Node: status.Node{State: status.Joining, Staleness: -1}, Age: -1, Suffrage: "voter"}
+		voter := status.Member{Node: status.Node{State: status.Unheard, Staleness: -1}, Age: -1, Suffrage: "voter"}
 		voter.Peer = m.Address
 		if heard, ok := t.voters[m.Name]; ok {
 			voter.Node, voter.Age = heard.Node, time.Since(heard.at)

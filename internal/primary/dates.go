@@ -75,5 +75,6 @@ func (g *Group) checkClock() {
 		g.clocks.Keep(s.others())
 		g.clocks.ForgetFollowers(g.seat.roster().Rules.Forgets)
 	}
+	g.setLagClock()
 	g.seat.troubles.set(troubleClock, status.Clock, g.clocks.Skew())
 }

@@ -101,6 +101,7 @@ type surroundings struct {
 	store    *store.Store
 	transfer *transfer.Exchange
 	clocks   *clocks.Set
+	lags     lagWatch
 }
 
 // Group is one voter's part in the group. It assembles the parts, and offers them to the node. Each part uses only those
@@ -253,7 +254,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.keepCurrent, g.leadership.keepFloor, g.leadership.keepDecisions, g.raftLog.tidyLog, g.history.backfill, g.watchRoom,
-		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun, g.applier.releaseTail,
+		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun, g.applier.releaseTail, g.leadership.watchLag,
 		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
 		handleEach(g.leadership.reports, g.leadership.observe),
 		handleEach(g.leadership.joins.waiting, g.leadership.joins.order),

@@ -75,8 +75,10 @@ func (v *seat) proveLanded(ctx context.Context, patience time.Duration) (pending
 
 // Answer implements follower.Source.
 func (g *Group) Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error) {
+	asked := time.Now()
 	pending, err := g.seat.proveLanded(ctx, repo.LandingTime)
-	return protocol.Proof{Ask: ask, Head: g.store.Head().Mark, Pending: pending, Stamp: g.stamp()}, err
+	told := g.setLagClock().Tell(time.Since(asked))
+	return protocol.Proof{Ask: ask, Head: g.store.Head().Mark, Pending: pending, Stamp: g.stamp(), Time: told}, err
 }
 
 // AwaitLanding implements follower.Source.

@@ -110,7 +110,7 @@ func (l *leadership) sendBulletin() {
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
 			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !l.seat.hasHeard(),
-			Departed: t.tracker.Departed(t.now), RollCalls: t.listRollCalls(),
+			Departed: t.tracker.Departed(t.now), RollCalls: t.listRollCalls(), Lag: l.lags.latest.Load(),
 		}
 		if news.Hearing {
 			news.Missing = l.missingWitnesses(t)

@@ -31,7 +31,9 @@ type bulletin struct {
 	// Missing has the witnesses that it may be waiting for.
 	Missing   []string        `cbor:",omitempty"`
 	RollCalls []repo.RollCall `cbor:",omitempty"`
-	at        time.Time
+	// Lag is the latest figure, for each voter's history.
+	Lag *status.ClusterLag `cbor:",omitempty"`
+	at  time.Time
 }
 
 // routing has the route that flows down to followers. It has a path only while the voter is current.
@@ -112,6 +114,9 @@ func (r *routing) reroute(edits ...func()) {
 
 func (r *routing) takeBulletin(news bulletin) {
 	news.at = time.Now()
+	if news.Lag != nil {
+		r.lags.history.Add(*news.Lag)
+	}
 	r.reroute(func() { r.bulletin = news })
 	r.told.Raise()
 }

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"time"
 
-	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/lag"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
@@ -110,13 +109,13 @@ func (s *Store) tryApply(b Batch) (first *opening, _ error) {
 	}
 	s.enqueue(now, p)
 	if b.Entry != nil {
-		s.lag.Observe(time.Since(b.Entry.Time))
+		s.lag.Observe(b.Entry.Time)
 	}
 	return nil, nil
 }
 
-// Lag describes how old entries were when they became visible, by this machine's clock.
-func (s *Store) Lag() latency.Summary { return s.lag.Summary() }
+// Lag measures how old entries were when they became visible.
+func (s *Store) Lag() *lag.Meter { return &s.lag }
 
 func keptTargets(entry *reflog.Entry, keeps reflog.Selection) []chunk.Addr {
 	targets := make([]chunk.Addr, 0, len(entry.Changes))

@@ -26,9 +26,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
-	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/lag"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
@@ -117,7 +117,7 @@ type Store struct {
 	dir     *files.Dir
 	buffers bufferPool
 	recent  recentEdits
-	lag     latency.Histogram
+	lag     lag.Meter
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc

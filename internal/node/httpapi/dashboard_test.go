@@ -141,7 +141,7 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	d.awaitCount(`.node.silent[data-name="replica-2"]`, 1)
 	d.awaitCount(`.node.late[data-name="replica-1"]`, 1)
 	d.awaitText("#health", "^1 problem$")
-	d.awaitText("#detail", "Lag10 min") // although the page has only just been opened
+	d.awaitText("#detail", "Lagover 10 min") // although the page has only just been opened
 
 	d.create("new")
 	d.page.MustElementR("#changes a", "atlas/new")

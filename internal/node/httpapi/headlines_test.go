@@ -58,7 +58,7 @@ func TestAJoiningReplicaIsNotTheWorstLag(t *testing.T) {
 	d := openDashboard(t, "")
 	d.alterNodes("replica-1", func(m *status.Member) { m.State, m.Position, m.Staleness = status.Joining, 0, -1 })
 	d.awaitText("#findings", "replica-1 is joining")
-	d.awaitText("#figures", "Worst lag0 ms")
+	d.awaitText("#figures", "Worst lagnone, no changes")
 }
 
 func TestAPhoneSaysHowManyRowsOfALifeAreOutOfSight(t *testing.T) {

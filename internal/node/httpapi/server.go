@@ -113,6 +113,7 @@ func NewServer(opts Options) *Server {
 	s.Handle("GET /v1/node", access.Monitor, Document(s.node))
 	s.Handle("GET /v1/targets", access.Monitor, Document(s.targets))
 	s.Handle("GET /v1/status", access.Monitor, Document(s.status))
+	s.Handle("GET /v1/lag", access.Monitor, Document(s.lagHistory))
 	s.Handle("GET /v1/log", access.Limited, s.asConnection(withLargeValues(Document(s.log))))
 	s.Handle("GET /v1/ref", access.Limited, Document(s.ref))
 	s.Handle("GET /{$}", access.Monitor, dashboard())

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,22 +12,27 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/lag"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // fixture is a server on loopback, and the node behind it.
@@ -78,7 +84,27 @@ func (f *fixture) Status() status.Node {
 func (f *fixture) Cluster(context.Context) (status.Cluster, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.cluster, f.cutOff
+	return f.withLag(f.cluster), f.cutOff
+}
+
+// withLag completes a picture as the leader does. A member without a Lag has had no entry lately.
+func (f *fixture) withLag(cluster status.Cluster) status.Cluster {
+	view, err := f.Node.Read(context.Background(), repo.Need{})
+	if err != nil {
+		return cluster
+	}
+	defer view.Release()
+	cluster.Nodes = slices.Clone(cluster.Nodes)
+	for i, m := range cluster.Nodes {
+		cluster.Nodes[i].Lag = cmp.Or(m.Lag, &status.Lag{UnixMicro: 1000 * cluster.UnixMilli})
+	}
+	lag.Survey{Silence: protocol.Silence, TimeAfter: func(position reflog.Position) time.Time {
+		for event := range view.Events(position) {
+			return event.Time
+		}
+		return time.Time{}
+	}}.Complete(&cluster)
+	return cluster
 }
 
 // newFixture listens on loopback whatever host is. With users, each has its role's name as name and as password.

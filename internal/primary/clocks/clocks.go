@@ -75,6 +75,8 @@ type Set struct {
 
 	mu     sync.Mutex
 	others map[string]bounds
+	// readings has the time that each of the others takes for the group's.
+	readings map[string]bounds
 	// trusted is this voter's clock, or during a probation that clock as it was before its jump.
 	trusted time.Time
 	// jumpedAt is the uptime at which the probation began, or zero.
@@ -97,7 +99,7 @@ func (b bounds) widened(uptime time.Duration) bounds {
 func New(self string, source Source) *Set {
 	wall, uptime := source.Now()
 	return &Set{
-		self: self, source: source, others: map[string]bounds{}, trusted: wall.Add(-uptime),
+		self: self, source: source, others: map[string]bounds{}, readings: map[string]bounds{}, trusted: wall.Add(-uptime),
 		followers: followers{run: rand.Uint64() | 1, listed: map[string]bounds{}, joined: map[string]bounds{}},
 	}
 }
@@ -109,6 +111,8 @@ type Question struct{ Sent time.Duration }
 type Answer struct {
 	Question
 	UnixMicro int64
+	// GroupAhead is by how much its reading of the group's time is ahead of that.
+	GroupAhead time.Duration `cbor:",omitempty"`
 }
 
 // Ask must be called just before the question is sent.
@@ -117,10 +121,12 @@ func (s *Set) Ask() Question {
 	return Question{Sent: uptime}
 }
 
-// Answer tells the time by this voter's clock alone.
+// Answer tells the time by this voter's clock.
 func (s *Set) Answer(q Question) Answer {
-	wall, _ := s.source.Now()
-	return Answer{Question: q, UnixMicro: wall.UnixMicro()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wall, group := s.read()
+	return Answer{Question: q, UnixMicro: wall.UnixMicro(), GroupAhead: group.Time().Sub(wall)}
 }
 
 // Note takes a voter's answer. One that was long on its way tells little, so what was known holds unless they disagree.
@@ -128,6 +134,17 @@ func (s *Set) Note(from string, a Answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteIn(s.others, from, time.UnixMicro(a.UnixMicro), a.Sent)
+	s.noteIn(s.readings, from, time.UnixMicro(a.UnixMicro).Add(a.GroupAhead), a.Sent)
+}
+
+// ReadingOf bounds the time that another voter would give a write now.
+func (s *Set) ReadingOf(name string) (earliest, latest time.Time, isKnown bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, uptime := s.source.Now()
+	b, isKnown := s.readings[name]
+	b = b.widened(uptime)
+	return b.low.Add(uptime), b.high.Add(uptime), isKnown
 }
 
 // noteIn takes a clock that was read since an uptime.
@@ -146,7 +163,9 @@ func (s *Set) noteIn(clocks map[string]bounds, from string, wall time.Time, sinc
 func (s *Set) Keep(names []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.others, func(name string, _ bounds) bool { return !slices.Contains(names, name) })
+	isGone := func(name string, _ bounds) bool { return !slices.Contains(names, name) }
+	maps.DeleteFunc(s.others, isGone)
+	maps.DeleteFunc(s.readings, isGone)
 }
 
 // Read returns the group's time.

@@ -172,6 +172,7 @@ func (f *Follower) takeProof(address string, proof protocol.Proof) error {
 	if key := f.authenticity.key.Load(); key == nil || !key.Signed(proof.Claim(), proof.Signature) {
 		return errForged
 	}
+	f.store.Lag().Clock.Hear(proof.Time, f.opts.Clock()-proof.Ask.At)
 	f.tell(func(now time.Duration) { f.core.Proved(now, address, proof) })
 	return nil
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/lag"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -64,6 +65,8 @@ type Proof struct {
 	Path      []Challenge `cbor:"4,keyasint,omitempty"`
 	Signature []byte      `cbor:"5,keyasint"`
 	Stamp     Stamp       `cbor:"6,keyasint,omitzero"`
+	// Time serves only to measure lag, and is not signed.
+	Time lag.Telling `cbor:"7,keyasint,omitzero"`
 }
 
 // Stamp is a reading of the boot clock of a lone voter's process. Followers repeat it, which dates their reports.

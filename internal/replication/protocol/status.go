@@ -34,7 +34,7 @@ func (f *Follower) Status(now time.Duration) status.Node {
 		}
 		node.Upstreams = append(node.Upstreams, status.Upstream{
 			Address: u.address, Name: u.name, Connected: u.heard() && now-u.heardAt < silentAfter,
-			Following: u == f.parent.upstream, Borrowed: !u.listed(), Position: u.offer.Head.Position,
+			Following: u == f.parent.upstream, Borrowed: !u.listed(), Position: u.offer.Head.Position, RoundTrip: u.measured,
 		})
 	}
 	f.host.Describe(&node)

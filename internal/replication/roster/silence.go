@@ -216,7 +216,7 @@ func (t *Tracker) Inherit(absences []Absence, departed, madeAt time.Duration) {
 	}
 	for _, a := range absences {
 		t.inherited[a.Name] = heard{at: madeAt - a.Age, Report: protocol.Report{Status: status.Node{
-			State: status.Stale, Staleness: -1,
+			State: status.Unheard, Staleness: -1,
 			Epoch: a.Epoch, Position: a.Position, Whole: a.Whole, Partial: a.Partial,
 			Upstreams: []status.Upstream{{Name: a.Upstream}},
 		}}}

@@ -285,7 +285,7 @@ func (t *Tracker) Describe(
 		if last, ok := t.lastReport(m.Name); ok {
 			member.Node, member.Age = last.Status, now-last.at
 		} else {
-			member.Node = status.Node{State: status.Joining, Position: m.Durable, Staleness: -1}
+			member.Node = status.Node{State: status.Unheard, Position: m.Durable, Staleness: -1}
 			if home := r.Traits[m.Name].Home; home != "" {
 				member.Upstreams = []status.Upstream{{Name: home}}
 			}

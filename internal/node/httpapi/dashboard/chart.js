@@ -1,40 +1,51 @@
-// Lag over the last minutes. The scale is logarithmic, so one dead node does not flatten the rest.
+// Lag over the last hour, as the primaries remember it. The scale is logarithmic, so one dead node does not flatten the rest.
 
-import { FRESH_MS } from "./api.js";
+import { get, sleep } from "./api.js";
 import { byId, show, svg } from "./dom.js";
-import { duration } from "./words.js";
+import { blame, isIdle } from "./lag.js";
+import { duration, utc } from "./words.js";
 
-const SPAN_MS = 5 * 60e3,
+const REFRESH_MS = 5000,
   HEIGHT = 150,
   LEFT = 52,
   TOP = 8,
   BOTTOM = 130,
-  LEAST_MS = 10;
+  LEAST_MS = 1;
 
-const samples = [];
+let history = { step_ms: 0, points: [] };
+// The points are dated by the primaries, whose clock is so far ahead of this browser's.
+let aheadMs = 0;
 
-// sample notes {worst, median} lags. One that is wholly unknown leaves a gap.
-export function sample(at, lags) {
-  if (!lags || samples.at(-1)?.at === at) return;
-  const value = ({ ms, exact }) => (exact || ms > 0 ? ms : null);
-  samples.push({ at, worst: value(lags.worst), median: value(lags.median) });
+export async function followHistory(isLive, redraw) {
+  for (;;) {
+    const next = isLive() && (await get("/v1/lag").catch(() => null)); // the top of the page tells of a failure
+    if (next?.points) {
+      history = next;
+      redraw();
+    }
+    await sleep(next?.points ? REFRESH_MS : 200);
+  }
 }
 
-export function drawChart() {
-  const now = Date.now(),
+export function drawChart({ cluster, answeredAt }) {
+  if (cluster) aheadMs = cluster.unix_ms - answeredAt;
+  const now = Date.now() + aheadMs,
     canvas = byId("chart"),
     right = canvas.clientWidth - 4;
-  while (samples[0]?.at < now - SPAN_MS) samples.shift();
-  const span = Math.max(1, Math.ceil((now - (samples[0]?.at ?? now)) / 60e3)) * 60e3;
-  const decades = Math.ceil(Math.log10(Math.max(1000, ...samples.map((s) => s.worst)) / LEAST_MS));
+  const points = [...history.points, cluster?.lag].filter((lag) => lag && !isIdle(lag) && now - lag.unix_ms < 3600e3);
+  const peak = points.reduce((worst, lag) => (lag.worst_ns > worst.worst_ns ? lag : worst), points[0]);
+  const span = Math.max(1, Math.ceil((now - (points[0]?.unix_ms ?? now)) / 60e3)) * 60e3;
+  const decades = Math.ceil(Math.log10(Math.max(1000, (peak?.worst_ns ?? 0) / 1e6) / LEAST_MS));
   const x = (at) => (right - ((now - at) / span) * (right - LEFT)).toFixed(1);
   const y = (lag) => BOTTOM - (Math.log10(Math.max(1, lag / LEAST_MS)) / decades) * (BOTTOM - TOP);
   const label = (text, place) => svg("text", { "text-anchor": "end", ...place }, text);
+  // A step without a figure leaves a gap, and a lone point is a dot.
+  const stepOf = (lag) => Math.floor(lag.unix_ms / history.step_ms);
   const line = (series) =>
-    samples
-      .map((s, i) => {
-        const joined = i > 0 && samples[i - 1][series] !== null && s.at - samples[i - 1].at < FRESH_MS;
-        return s[series] === null ? "" : `${joined ? "L" : "M"}${x(s.at)} ${y(s[series]).toFixed(1)}`;
+    points
+      .map((lag, i) => {
+        const place = `${x(lag.unix_ms)} ${y(lag[`${series}_ns`] / 1e6).toFixed(1)}`;
+        return i > 0 && stepOf(lag) - stepOf(points[i - 1]) <= 1 ? `L${place}` : `M${place}h0`;
       })
       .join("");
   canvas.setAttribute("height", HEIGHT);
@@ -48,4 +59,6 @@ export function drawChart() {
     label("now", { x: right, y: HEIGHT - 4 }),
     ...["worst", "median"].map((series) => svg("path", { class: `series ${series}`, d: line(series) })),
   );
+  show(byId("lag-now"), ...(cluster?.lag?.node ? ["Now: ", ...blame(cluster.lag)] : []));
+  show(byId("lag-peak"), ...(peak ? [`Peak, at ${utc(peak.unix_ms).slice(11)} UTC: `, ...blame(peak)] : []));
 }

@@ -1,6 +1,6 @@
 // Draws every panel from one picture, whenever an answer comes, the reader acts, or time passes without an answer.
 
-import { drawChart, sample } from "./chart.js";
+import { drawChart, followHistory } from "./chart.js";
 import { byId } from "./dom.js";
 import { countFaults, drawFindings, groupFindings } from "./findings.js";
 import { chooseBranch, drawLife } from "./life.js";
@@ -10,7 +10,7 @@ import { drawReach } from "./reach.js";
 import { drawRecent, followRecent } from "./recent.js";
 import { reveal } from "./reveal.js";
 import { linkTo, route } from "./route.js";
-import { drawSummary, lagsOf } from "./summary.js";
+import { drawSummary } from "./summary.js";
 import { drawTopology } from "./topology.js";
 
 const WATCH_MS = 200;
@@ -19,14 +19,13 @@ function draw() {
   const now = picture(),
     groups = groupFindings(now.answer?.findings ?? []),
     matches = findNodes(now.nodes);
-  if (now.cluster) sample(now.answeredAt, lagsOf(now.nodes));
   chooseBranch(now, draw);
   drawSummary(now, countFaults(groups));
   drawFindings(groups, now);
   drawTopology(now.nodes, drawReach(now, drawLife(now)), new Set(matches));
   drawMatches(matches, now);
   drawNode(now);
-  drawChart();
+  drawChart(now);
   drawRecent(now);
   if (now.answer) reveal();
 }
@@ -64,4 +63,5 @@ setInterval(() => trust() === "live" || draw(), WATCH_MS);
 
 followAddress();
 followStatus(draw);
+followHistory(() => trust() === "live", draw);
 followRecent(() => drawRecent(picture()));

@@ -1,7 +1,7 @@
 // The picture is what the page knows of the cluster, and how far that can be trusted. Every panel draws from it.
 
 import { get, sleep, isFresh, refusesLogin, FRESH_MS } from "./api.js";
-import { forgetTimes, headAt, lookUpTimes, measure, LATE_MS } from "./lag.js";
+import { LATE_MS } from "./lag.js";
 import { compareNames, count } from "./words.js";
 
 const POLL_MS = 500;
@@ -30,14 +30,19 @@ let answer = null,
 // These outlast an answer without a cluster, so that an election does not empty the page.
 let members = [],
   history = "";
+// heads has the leader's latest positions with their times, the oldest first.
+let heads = [];
+
+// headAt is a position that the leader already had at a time.
+const headAt = (time) => heads.findLast((head) => head.time <= time)?.position ?? 0;
 
 function gradeOf({ silent, overdue, state, lag }) {
   if (silent) return "silent";
   if (overdue) return "unknown";
   if (state !== "ready") return "failing";
-  if (lag.ms >= LATE_MS) return "late";
-  if (!lag.exact) return "unknown";
-  return lag.ms < 250 ? "current" : "behind";
+  if (!lag) return "unknown";
+  if (lag.worst_ns / 1e6 >= LATE_MS) return "late";
+  return lag.worst_ns / 1e6 < 250 ? "current" : "behind";
 }
 
 // share estimates how much of its data a node has fetched, from the disks of the whole nodes of its role.
@@ -54,7 +59,7 @@ function assess(member, cluster, calledSilent) {
     silent = unheard ? calledSilent.has(member.name) : member.age_ns / 1e6 >= SILENCE_MS,
     overdue = unheard || member.age_ns / 1e6 >= OVERDUE_MS;
   const filling = !overdue && (member.whole < member.position || (member.position === 0 && cluster.position > 0));
-  const node = { ...member, unheard, silent, overdue, filling, lag: measure(member, cluster, silent) };
+  const node = { ...member, unheard, silent, overdue, filling };
   return { ...node, ...(filling ? share(member, cluster) : {}), grade: gradeOf(node) };
 }
 
@@ -76,9 +81,9 @@ async function poll() {
     status = await getStatus(),
     { cluster } = status;
   if (cluster) {
-    if (history && history !== `${cluster.id} ${cluster.epoch}`) forgetTimes();
+    if (history && history !== `${cluster.id} ${cluster.epoch}`) heads = [];
     history = `${cluster.id} ${cluster.epoch}`;
-    await lookUpTimes(status);
+    heads = [...heads.slice((-2 * SETTLED_MS) / POLL_MS), { time: cluster.unix_ms, position: cluster.position }];
     const calledSilent = new Set(cluster.problems?.map((problem) => problem.about));
     const earlier = new Map(members.map((member) => [member.name, member]));
     members = cluster.nodes
@@ -119,7 +124,7 @@ export function picture() {
     cluster: live ? answer.cluster : null,
     nodes: live
       ? members
-      : lastKnown.map((node) => ({ ...node, grade: "unknown", filling: false, lag: { ms: 0, exact: false } })),
+      : lastKnown.map((node) => ({ ...node, grade: "unknown", filling: false, lag: null, hop: null })),
   };
 }
 

@@ -3,7 +3,6 @@
 import { back, get, isFinal, sleep } from "./api.js";
 import { ChangeTable, rowsOf } from "./changes.js";
 import { byId, show } from "./dom.js";
-import { noteEvents } from "./lag.js";
 import { doubtOf } from "./picture.js";
 
 const ROWS = 17,
@@ -17,7 +16,6 @@ async function read(redraw) {
     { oldest, epoch } = extent;
   for (let after = Math.max(oldest, back(extent, ROWS)), rows = [], wait = "0s"; ; wait = "1s") {
     const page = await get("/v1/log", { after, epoch, wait });
-    noteEvents(page.events);
     rows = [...rows, ...rowsOf(page.events.slice(-ROWS), ROWS_OF_ONE_ENTRY)].slice(-ROWS);
     if (reader.epoch !== epoch) table.clear();
     Object.assign(reader, { epoch, rows, position: Math.min(page.next, page.position) });

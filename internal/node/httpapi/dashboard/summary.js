@@ -2,25 +2,8 @@
 
 import { refusesLogin } from "./api.js";
 import { byId, show, terms } from "./dom.js";
-import { lagText, LATE_MS } from "./lag.js";
+import { worstText } from "./lag.js";
 import { count, duration, plural, utc } from "./words.js";
-
-// A node that is starting lacks the whole log. It answers no reads, so the age of that log is nobody's lag.
-const isStarting = ({ state, position, staleness_ns: staleness, overdue, unheard }) =>
-  !["ready", "unproven"].includes(state) && !unheard && (position === 0 || (!overdue && staleness < 0));
-
-// lagsOf gives the worst and the median lag of relays and replicas, silent ones included, or null without any.
-export function lagsOf(nodes) {
-  const followers = nodes.filter((node) => node.role !== "primary"),
-    started = followers.filter((node) => !isStarting(node));
-  if (followers.length === 0) return null;
-  const lags = started.length > 0 ? started.map((node) => node.lag) : [{ ms: 0, exact: false }];
-  lags.sort((a, b) => a.ms - b.ms);
-  // A small lower bound would read as good news, while a node that has not been heard may lag by any time.
-  const known = lags.at(-1).ms >= LATE_MS || !followers.some((node) => node.unheard);
-  const worst = { ms: known ? lags.at(-1).ms : 0, exact: lags.every((lag) => lag.exact) };
-  return { worst, median: lags[lags.length >> 1] };
-}
 
 function adviceOn({ node }) {
   if (node.role !== "primary") return "There may be an election. If this lasts, open this page on a primary.";
@@ -70,15 +53,14 @@ export function drawSummary(picture, faults) {
   show(byId("health"), word);
   show(byId("warning"), warning);
 
-  const known = (value) => (cluster ? value() : "unknown"),
-    lags = lagsOf(nodes);
+  const known = (value) => (cluster ? value() : "unknown");
   const ready = nodes.filter((node) => node.state === "ready" && !node.silent && !node.unheard),
     awaited = nodes.filter((node) => node.unheard && !node.silent).length;
   show(
     byId("figures"),
     ...terms({
       "Nodes ready": known(() => `${awaited > 0 ? "at least " : ""}${count(ready.length)} of ${count(nodes.length)}`),
-      "Worst lag": known(() => (lags ? lagText(lags.worst) : "no followers")),
+      "Worst lag": known(() => worstText(cluster.lag)),
       Position: known(() => count(cluster.position)),
       "Branches and tags": known(() => count((nodes.find((node) => node.name === cluster.leader) ?? answer.node).refs)),
       Leader: known(() => cluster.leader),

@@ -1,6 +1,7 @@
 // Each primary and relay has a row, at its depth from the primary, with the replicas that follow it beside it.
 
 import { byId, html, show } from "./dom.js";
+import { isIdle, nanoseconds, worstText } from "./lag.js";
 import { feedsOf, GRADES } from "./picture.js";
 import { linkTo, route } from "./route.js";
 import { compareNames, plural } from "./words.js";
@@ -34,6 +35,20 @@ function arrange(nodes) {
   return rows;
 }
 
+const isMeasured = (node) => node?.lag && !isIdle(node.lag);
+
+// delays gives the worst lag among some nodes, and the worst that a link to one of them and one itself adds.
+function delays(some) {
+  const worst = (of) => some.reduce((a, b) => (of(b) > of(a) ? b : a));
+  if (!some.some(isMeasured)) return "";
+  const { lag } = worst((node) => (isMeasured(node) ? node.lag.worst_ns : -1)),
+    { hop } = worst((node) => node.hop?.link_ns ?? -1),
+    own = Math.max(...some.map((node) => (node.overdue ? 0 : (node.own_delay_ns ?? 0))));
+  return [`lag ${worstText(lag)}`, hop && `link ${nanoseconds(hop.link_ns)}`, own && `own ${nanoseconds(own)}`]
+    .filter(Boolean)
+    .join(", ");
+}
+
 // caption counts a row's replicas and those that have left it, and names the other feeds of both it and them.
 function caption(distributor, replicas, nodes) {
   const left = nodes.filter((node) => moved(node) && distributor && node.upstreams[0].name === distributor.name).length;
@@ -41,6 +56,7 @@ function caption(distributor, replicas, nodes) {
   const also = others(replicas) && `, also fed by ${others(replicas)}`;
   return [
     replicas.length > 0 && `${plural(replicas.length, "replica")}${also}`,
+    delays(replicas),
     left > 0 && `${plural(left, "follower")} left it`,
     others([distributor]) && `${distributor.name} is also fed by ${others([distributor])}`,
   ]
@@ -99,6 +115,7 @@ export function drawTopology(nodes, lacking, matching) {
           node ? mark(node, node.name) : "upstream unknown",
           html("span", { class: "quiet" }, node?.grade === "unknown" ? "" : (node?.suffrage ?? "")),
         ),
+        html("div", { class: "quiet delays" }, delays([node])),
         html(
           "div",
           { class: "replicas" },
