@@ -89,6 +89,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot prove that it is current."}
 
+      # The median, since one dead node would hold the worst up until it is forgotten.
+      - alert: RelayChainChangesArriveLate
+        expr: max(relaychain_cluster_median_lag_seconds) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Half of the followers lag by over 2 s. Run relaychain status, which names the cause."}
+
       - alert: RelayChainFault
         expr: relaychain_cluster_faults > 0
         for: 10m

@@ -218,3 +218,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, database: slow}
             exp_annotations: {summary: "The mirror of slow last had all of its source 2m 15s ago."}
+
+  - name: half of the followers lag, across an election
+    interval: 1m
+    input_series:
+      - series: 'relaychain_cluster_median_lag_seconds{instance="primary-1"}'
+        values: 0.005 3x2 stale
+      - series: 'relaychain_cluster_median_lag_seconds{instance="primary-2"}'
+        values: _x4 3x5
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RelayChainChangesArriveLate}
+      - eval_time: 6m
+        alertname: RelayChainChangesArriveLate
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Half of the followers lag by over 2 s. Run relaychain status, which names the cause."}

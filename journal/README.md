@@ -185,6 +185,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [one-user-cannot-take-a-node](one-user-cannot-take-a-node.md): limits for a user, a connection for an admin, and what an operator sees
 - [passwords-without-tls](passwords-without-tls.md): letting GDAL log in
 - [planned-work](planned-work.md): when a stop waits for a balancer, why a leader hands over, and where a mirror's own bound lives
+- [the-true-lag](the-true-lag.md): measuring lag at each node without its wall clock, and naming the cause
 - [what-a-monitor-sees](what-a-monitor-sees.md): a role without data, and how Prometheus finds nodes
 - [archives](archives.md): getting any past state back
 - [backups-in-a-bucket](backups-in-a-bucket.md): why the command uploads and not the node, and files named by their hashes

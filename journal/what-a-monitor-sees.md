@@ -28,4 +28,4 @@ fails after 2 s left HAProxy with no server for writes for about 3 s. That check
 
 The dashboard works lag out from reports, to a quarter of a second, which is too coarse for a p99 of 50 ms. Each node
 now compares an entry's time with its own clock as it applies the entry. That needs clocks that agree, which nothing
-else does, so the alerts still rest on proofs.
+else does, so the alerts still rest on proofs. Both were later replaced by [one measurement](the-true-lag.md).

@@ -8,8 +8,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// windowSeconds is how many whole seconds a node's figure covers, besides the one that has begun.
-const windowSeconds = 5
+// windowSeconds is how many whole seconds a node's figure covers, besides the one that has begun. Lag.Earlier covers
+// earlierSeconds more.
+const windowSeconds, earlierSeconds = 5, 2
 
 // Meter measures the entries that one node shows. It is safe for concurrent use, and its zero value is ready.
 type Meter struct {
@@ -17,7 +18,7 @@ type Meter struct {
 	all   latency.Histogram
 
 	mu      sync.Mutex
-	seconds [windowSeconds + 1]second
+	seconds [earlierSeconds + windowSeconds + 1]second
 }
 
 type second struct {
@@ -58,6 +59,8 @@ func (m *Meter) Recent() *status.Lag {
 	for _, s := range m.seconds {
 		if age := now.Time.Unix() - s.unix; age >= -1 && age <= windowSeconds {
 			recent.Entries, recent.Worst, sum = recent.Entries+s.entries, max(recent.Worst, s.worst), sum+s.sum
+		} else if age > 0 && age <= windowSeconds+earlierSeconds {
+			recent.Earlier = max(recent.Earlier, s.worst)
 		}
 	}
 	recent.Mean = time.Duration(sum / float64(max(recent.Entries, 1)))

@@ -100,7 +100,7 @@ func TestTheFigureCoversTheLastSeconds(t *testing.T) {
 		m.Observe(time.Now().Add(-10 * ms))
 		assert.Equal(t, []time.Duration{50 * ms, 90 * ms}, []time.Duration{m.Recent().Mean, m.Recent().Worst})
 		time.Sleep(2 * time.Second)
-		assert.Equal(t, 10*ms, m.Recent().Worst)
+		assert.Equal(t, []time.Duration{10 * ms, 90 * ms}, []time.Duration{m.Recent().Worst, m.Recent().Earlier})
 		time.Sleep(4 * time.Second)
 		assert.True(t, m.Recent().IsIdle())
 	})

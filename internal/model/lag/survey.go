@@ -9,6 +9,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
+// stuckAfter is the wait from which the entries that a node has measured no longer describe it.
+const stuckAfter = time.Second
+
 // Survey completes the nodes' own measurements. A node cannot measure an entry that it lacks, so one that is stuck or silent
 // would look best of all.
 type Survey struct {
@@ -55,7 +58,10 @@ func (s Survey) lagOf(m *status.Member, c *status.Cluster) *status.Lag {
 		return nil
 	}
 	if waited := lackedAt.Sub(dated); !dated.IsZero() && waited > lacked.Worst {
-		lacked.Mean, lacked.Worst, lacked.AtLeast = waited, waited, true
+		lacked.Worst, lacked.AtLeast = waited, true
+		if lacked.Entries == 0 || waited >= stuckAfter {
+			lacked.Mean = waited
+		}
 		return &lacked
 	}
 	return own

@@ -46,6 +46,10 @@ func TestTheWorstLagAndItsCause(t *testing.T) {
 		"the way of the reports adds nothing": {chain(3, 4, 5), nil, "5ms on replica, by primary"},
 		"a far link":                          {chain(3, 405, 406), nil, "406ms on replica, by relay from primary"},
 		"a slow commit":                       {chain(500, 501, 502), nil, "502ms on replica, by primary"},
+		"one slow commit, which the relay has yet to report": {chain(120, 4, 125), nil, "125ms on replica, by primary"},
+		"one slow commit, which only the replica still reports": {chain(3, 4, 125), func(n []status.Member) {
+			n[primary].Lag.Earlier = 120 * ms
+		}, "125ms on replica, by primary"},
 		"a starved replica": {chain(3, 4, 100), func(n []status.Member) { n[replica].OwnDelay = 80 * ms },
 			"100ms on replica, by replica"},
 		"a relay that passes entries on late": {chain(3, 10, 100), func(n []status.Member) { n[relay].OwnDelay = 80 * ms },

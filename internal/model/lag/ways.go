@@ -1,6 +1,7 @@
 package lag
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -33,26 +34,31 @@ func (w ways) feedOf(m *status.Member) (quickest *status.Member) {
 
 func (w ways) hopTo(m *status.Member) *status.Hop {
 	feed := w.feedOf(m)
-	if feed == nil || !isMeasured(m) || m.Age >= w.Silence {
+	if feed == nil || !isMeasured(m) || m.Lag.AtLeast || feed.Lag.AtLeast || m.Age >= w.Silence {
 		return nil
 	}
 	return &status.Hop{From: feed.Name, Link: max(0, m.Lag.Mean-feed.Lag.Mean-m.OwnDelay-feed.OwnDelay)}
 }
 
+// wayTo lists the members that an entry passes, with m at the end.
+func (w ways) wayTo(m *status.Member) (way []*status.Member) {
+	for ; m != nil && !slices.Contains(way, m); m = w.feedOf(m) {
+		way = append(way, m)
+	}
+	slices.Reverse(way)
+	return way
+}
+
 // blame finds the hop that adds most to a member's worst lag. That is the link's doing, unless one of its ends is silent or has
-// an own delay of a third of it.
-func (w ways) blame(m *status.Member) (cause, via string) {
-	most := time.Duration(-1)
-	for seen := map[*status.Member]bool{}; m != nil && !seen[m]; m = w.feedOf(m) {
-		seen[m] = true
-		feed, added := w.feedOf(m), m.Lag.Worst
-		if feed != nil {
-			added -= feed.Lag.Worst
-		}
-		if added <= most {
-			continue
-		}
-		switch most = added; {
+// an own delay of a third of it. The reports are of different moments, so a late entry that any node above has seen counts as
+// late from there on.
+func (w ways) blame(worst *status.Member) (cause, via string) {
+	var feed *status.Member
+	var soFar, most time.Duration
+	for _, m := range w.wayTo(worst) {
+		added := max(0, min(max(m.Lag.Worst, m.Lag.Earlier), worst.Lag.Worst)-soFar)
+		switch {
+		case feed != nil && added <= most:
 		case feed == nil || m.Age >= w.Silence || m.OwnDelay >= max(added/3, feed.OwnDelay):
 			cause, via = m.Name, ""
 		case feed.OwnDelay >= added/3:
@@ -60,6 +66,7 @@ func (w ways) blame(m *status.Member) (cause, via string) {
 		default:
 			cause, via = m.Name, feed.Name
 		}
+		feed, soFar, most = m, soFar+added, max(most, added)
 	}
 	return cause, via
 }

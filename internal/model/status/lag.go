@@ -10,10 +10,12 @@ type Lag struct {
 	Worst   time.Duration `json:"worst_ns" cbor:"3,keyasint,omitempty"`
 	// Doubt is the most by which they can be wrong, if the way to the primaries and the way back differ in length.
 	Doubt time.Duration `json:"doubt_ns" cbor:"4,keyasint,omitempty"`
-	// AtLeast says that Mean and Worst are instead the age of an entry that the node still lacked. Only the leader sets it.
+	// AtLeast says that Worst is instead the age of an entry that the node still lacked. Only the leader sets it.
 	AtLeast bool `json:"at_least,omitempty" cbor:"5,keyasint,omitempty"`
 	// UnixMicro is when the node gave this account, on the clock that gives entries their times.
 	UnixMicro int64 `json:"-" cbor:"6,keyasint,omitempty"`
+	// Earlier is the worst of the seconds before, which older reports of the nodes below may still cover.
+	Earlier time.Duration `json:"-" cbor:"7,keyasint,omitempty"`
 }
 
 // IsIdle reports whether there was no entry to measure.

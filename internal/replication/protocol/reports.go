@@ -125,7 +125,7 @@ func (f *Follower) ownReport(via *upstream) Report {
 
 // size is an upper bound on the report's encoded size.
 func (r *Report) size() int {
-	const fixed, perItem = 880, 90
+	const fixed, perItem = 890, 90
 	node := &r.Status
 	size := fixed + perItem*(len(r.Prefetched)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
 		len(r.Signature) + len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) +

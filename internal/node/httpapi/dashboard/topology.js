@@ -56,7 +56,7 @@ function caption(distributor, replicas, nodes) {
   const also = others(replicas) && `, also fed by ${others(replicas)}`;
   return [
     replicas.length > 0 && `${plural(replicas.length, "replica")}${also}`,
-    delays(replicas),
+    delays(replicas.filter((replica) => !replica.silent)),
     left > 0 && `${plural(left, "follower")} left it`,
     others([distributor]) && `${distributor.name} is also fed by ${others([distributor])}`,
   ]
