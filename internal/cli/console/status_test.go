@@ -16,8 +16,9 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
-func lagOf(ms time.Duration) *status.Lag {
-	return &status.Lag{Entries: 1, Mean: ms * time.Millisecond, Worst: ms * time.Millisecond}
+func lagOf(ms int) *status.Lag {
+	d := time.Duration(ms) * time.Millisecond
+	return &status.Lag{Entries: 1, Mean: d, Worst: d}
 }
 
 // show prints a healthy cluster, after spoil has seen each member.

@@ -22,12 +22,13 @@ var survey = lag.Survey{
 }
 
 // chain is a leader, a relay and a replica with those lags. Their reports took 120 ms to come, and are 500 ms old.
-func chain(lags ...time.Duration) *status.Cluster {
+func chain(lags ...int) *status.Cluster {
 	c := &status.Cluster{Leader: "primary", Position: now, UnixMilli: now}
 	for i, role := range []status.Role{status.Primary, status.Relay, status.Replica} {
+		own := time.Duration(lags[i]) * ms
 		c.Nodes = append(c.Nodes, status.Member{Age: 500 * ms, Node: status.Node{
 			Self: status.Self{Name: string(role), Role: role}, State: status.Ready, Position: reflog.Position(now - 620 - lags[i]),
-			Lag: &status.Lag{Entries: 9, Mean: lags[i] * ms, Worst: lags[i] * ms, UnixMicro: 1000 * (now - 620)},
+			Lag: &status.Lag{Entries: 9, Mean: own, Worst: own, UnixMicro: 1000 * (now - 620)},
 		}})
 		if i > 0 {
 			c.Nodes[i].Feeds = []string{c.Nodes[i-1].Name}

@@ -99,7 +99,8 @@ func (f *fixture) withLag(cluster status.Cluster) status.Cluster {
 		cluster.Nodes[i].Lag = cmp.Or(m.Lag, &status.Lag{UnixMicro: 1000 * cluster.UnixMilli})
 	}
 	lag.Survey{Silence: protocol.Silence, TimeAfter: func(position reflog.Position) time.Time {
-		for event := range view.Events(position) {
+		for event, err := range view.Events(position) {
+			assert.NoError(f.t, err)
 			return event.Time
 		}
 		return time.Time{}
