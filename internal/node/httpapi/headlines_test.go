@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -59,6 +60,20 @@ func TestAJoiningReplicaIsNotTheWorstLag(t *testing.T) {
 	d.alterNodes("replica-1", func(m *status.Member) { m.State, m.Position, m.Staleness = status.Joining, 0, -1 })
 	d.awaitText("#findings", "replica-1 is joining")
 	d.awaitText("#figures", "Worst lagnone, no changes")
+}
+
+func TestTheDashboardTellsANodesOwnDelayFromItsLinks(t *testing.T) {
+	d := openDashboard(t, "node=replica-77")
+	measured := func(lag, own time.Duration) func(*status.Member) {
+		return func(m *status.Member) {
+			m.Position, m.Age, m.OwnDelay, m.Lag = 2, 0, own, &status.Lag{Entries: 9, Mean: lag, Worst: lag}
+		}
+	}
+	d.alterNodes(".*", measured(5*time.Millisecond, 0))
+	d.alterNodes("replica-77", measured(95*time.Millisecond, 80*time.Millisecond))
+	d.awaitText("#detail", "Lag95 ms, at worst 95 msLink's delay10 ms from relay-5Own delay80 ms")
+	d.awaitText(`[data-key="row relay-5"]`, "lag 95 ms, link 10 ms, own 80 ms")
+	d.awaitText("#lag-now", "95 ms on replica-77; the largest part arises at replica-77")
 }
 
 func TestAPhoneSaysHowManyRowsOfALifeAreOutOfSight(t *testing.T) {
