@@ -179,7 +179,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 	g.hearing.hasRun = record.Term > consensus.FirstTerm
 	g.seat.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.Checkpoint(), Log: record,
-		Reached: reached, Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
+		Reached: reached.Applied, Saved: reached.OnDisk(), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 		Date: g.date, Halted: g.seat.halted.Load() != nil, Note: opts.Milestones.RecallNote(), KeepNote: opts.Milestones.KeepNote,
 	}, host{g})
 	g.routing.reroute()

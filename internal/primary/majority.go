@@ -90,8 +90,10 @@ func (a *askedVoters) dismissWhenDone() {
 // awaitMajority returns when a majority of the voters have the chunks, and the leader has them or has failed to.
 // This only keeps the Raft log moving: each voter checks again before it acknowledges the entry.
 func (a *askedVoters) awaitMajority(ctx context.Context, patience time.Duration) error {
-	err := a.seat.store.SyncAdmitted(ctx)
-	a.note(a.seat.name, askedVoter{tries: 1, has: err == nil, failure: err})
+	a.seat.spawn(func(life context.Context) { // the others may be a majority without this disk
+		err := a.seat.store.SyncAdmitted(life)
+		a.note(a.seat.name, askedVoter{tries: 1, has: err == nil, failure: err})
+	})
 	deadline := time.After(patience)
 	for {
 		answered, changed := a.answered.Next(), a.seat.changed.Next()

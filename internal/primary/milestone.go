@@ -62,11 +62,15 @@ func (k *milestoneKeeper) remember(applied consensus.Checkpoint) {
 }
 
 func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpoint, write func(milestone.Milestone) error) {
+	saved := k.seat.standing().Saved
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
+	if kept.Group == applied.Group && saved.Before(kept.OnDisk()) {
+		saved = kept.OnDisk()
+	}
 	next := milestone.Milestone{
 		Cluster: k.places.Cluster, Group: applied.Group, Applied: applied.Applied, Size: milestone.SizeOf(applied.Membership, k.name),
-	}
+	}.SavedThrough(saved)
 	if kept.Reaches(next) {
 		return
 	}
@@ -79,12 +83,12 @@ func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpo
 	kept.failing = err != nil
 }
 
-// checkDiskAge returns the entry that the voter must have before it trusts its log.
-func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
+// checkDiskAge returns the milestone that the voter must have reached before it trusts its log.
+func (k *milestoneKeeper) checkDiskAge(log consensus.Record) milestone.Milestone {
 	own := k.machine.Checkpoint().Group
 	if own.IsZero() { // an empty voter takes whichever group has it, and its milestones with that
 		k.isCopy = true
-		return consensus.Point{}
+		return milestone.Milestone{}
 	}
 	var err error
 	if k.file.Milestone, err = k.places.ReadFile(); err != nil {
@@ -102,12 +106,12 @@ func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
 	}
 	switch furthest := k.file.OrLater(k.memory.Milestone); {
 	case own == furthest.Group:
-		return furthest.Applied
+		return furthest
 	case own.Epoch < furthest.Group.Epoch:
 		k.seat.halted.Store(new(fmt.Sprintf("%s was in epoch %d, and now has a data directory from epoch %d. To go on from "+
 			"that, promote it. To join a living group, empty it", k.name, furthest.Group.Epoch, own.Epoch)))
 	}
-	return consensus.Point{}
+	return milestone.Milestone{}
 }
 
 // rememberProgress writes nothing while the voter's disk is in doubt, or its next process would take that for a memory.
@@ -126,8 +130,10 @@ func (k *milestoneKeeper) keepMilestone(ctx context.Context) {
 	var recorded reflog.Position
 	for parallel.Sleep(ctx, milestoneInterval) {
 		if position := k.store.Head().Position; position != recorded {
-			recorded = position
-			k.recordMilestone(k.seat.standing().Checkpoint)
+			s := k.seat.standing()
+			if k.recordMilestone(s.Checkpoint); !s.Saved.Before(s.Applied) {
+				recorded = position
+			}
 		}
 	}
 }

@@ -60,8 +60,8 @@ type Config struct {
 	// Peers names the voters in the node's configuration, which unlike its disk cannot be old.
 	Peers []string
 	// Reached is an entry that this voter is known to have applied, on other evidence than its disk. It is committed,
-	// so the voter helps nobody to lead who lacks it, whatever the others answer.
-	Reached Point
+	// so the voter helps nobody to lead who lacks it, whatever the others answer. Saved is such an entry that its disk had too.
+	Reached, Saved Point
 	// KeepNote, unless it is nil, keeps a note where no restore of a disk takes it back, and Note is what it last kept. If it
 	// fails, there must be no note.
 	KeepNote func(Note)
@@ -140,9 +140,10 @@ func New(config Config, host Host) *Core {
 	}
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
-	c.recovery.reached = config.Reached
+	c.recovery.reached, c.recovery.saved = config.Reached, config.Saved
 	c.SetPeers(config.Peers)
 	c.adopt(config.Checkpoint, config.Log.Entries)
+	c.disk.logged = c.log.last().Index
 	for _, e := range c.log.after(c.checkpoint.Applied.Index) {
 		c.secureEntry(e)
 	}
@@ -321,6 +322,9 @@ func (c *Core) drain() {
 			c.noteRead(c.answerRead(s.RequestCtx, s.Index))
 		}
 	}
+	if ack := c.disk.earlyAck(c.state, c.gate.acked, c.now); ack != nil {
+		c.deliver(ack)
+	}
 }
 
 // routeAll has a leader start its own write before it sends the entries. The host's scheduler runs first what it was given last,
@@ -345,13 +349,20 @@ func (c *Core) route(m *pb.Message) {
 	case pb.MsgStorageAppend:
 		c.log.append(m.Entries)
 		c.noteOpenings(m.Entries)
-		c.disk.next.Merge(Record{Entries: m.Entries})
-		c.disk.waiting = append(c.disk.waiting, m.Responses...)
+		c.disk.append(m.Entries)
+		for _, response := range m.Responses {
+			// Raft's storage is the log in memory, and Raft applies only what it has been told is there.
+			if kind := response.GetType(); kind == pb.MsgStorageAppendResp || kind == pb.MsgAppResp && response.GetReject() {
+				c.deliver(response)
+			} else {
+				c.disk.hold(response)
+			}
+		}
 	case pb.MsgStorageApply:
 		c.machine.waiting = append(c.machine.waiting, m)
 	case pb.MsgVote:
 		// Recovery counts on a candidate to remember every term that it asked votes for.
-		c.disk.waiting = append(c.disk.waiting, m)
+		c.disk.hold(m)
 	case pb.MsgSnap:
 		// This only tells the follower to copy. Raft may say so again until the follower has.
 		c.deliver(m)
@@ -434,8 +445,8 @@ type Status struct {
 	Term uint64
 	// PriorTerm is set on a leader, to the last earlier term in its log. No leader in between has committed or read anything.
 	PriorTerm uint64
-	// Last is the end of the log.
-	Last Point
+	// Last is the end of the log, and Saved the last entry that is both committed and on this voter's disk.
+	Last, Saved Point
 	// Leader is empty if none is known.
 	Leader string
 	// WayToLeader is the voter by way of which the leader is best reached, which is most often the leader itself.
@@ -447,7 +458,7 @@ type Status struct {
 	Copying bool
 	// Unheard names those whose answers a doubting voter waits for.
 	Unheard []string
-	// Old is set while the voter's log is behind Config.Reached.
+	// Old is set while the voter's log is behind Config.Saved.
 	Old bool
 	// Cut lists the voters that have for some time been reached only by way of another. A link that is merely late is
 	// not cut, though Raft's messages may go round it.
@@ -459,8 +470,10 @@ func (c *Core) Status() Status {
 	s := Status{
 		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.nextHop(c.leader), Cut: c.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
-		Old: c.log.last().Before(c.recovery.reached), Last: c.log.last(),
+		Old: c.log.last().Before(c.recovery.saved), Last: c.log.last(),
 	}
+	s.Saved.Index = min(c.disk.logged, max(c.state.Commit, s.Applied.Index), s.Last.Index)
+	s.Saved.Term, _ = c.log.term(s.Saved.Index) // only what is settled is compacted
 	if c.reign != nil {
 		s.PriorTerm = c.reign.priorTerm
 	}

@@ -129,7 +129,7 @@ func (c *Core) tickReign() {
 		c.retract()
 		return
 	}
-	if c.outpaced() || c.diskStalled() {
+	if c.outpaced() || c.disk.isStalled(c.now) {
 		c.Abdicate()
 	}
 	if c.reign != nil && c.reign.pendingHeir != "" {

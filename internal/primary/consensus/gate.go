@@ -45,8 +45,8 @@ func (c *Core) receiveFromLeader(from string, m *pb.Message) {
 	switch {
 	case m.GetType() == pb.MsgHeartbeat:
 		c.receiveHeartbeat(from, m)
-	case c.machine.copying || c.diskStalled():
-	case m.GetType() == pb.MsgApp && c.outOfRoom() && (len(m.Entries) > 0 || c.log.has(precedent(m))):
+	case c.machine.copying || c.disk.full:
+	case m.GetType() == pb.MsgApp && c.disk.isOutOfRoom() && (len(m.Entries) > 0 || c.log.has(precedent(m))):
 		// The leader sends the entries again, and would do so at once if an empty probe were accepted.
 	case m.GetType() == pb.MsgApp:
 		for _, e := range m.Entries {
@@ -160,7 +160,7 @@ func (c *Core) appendable(m *pb.Message, commit uint64) int {
 	if m.GetTerm() < c.state.Term || m.GetIndex() < c.state.Commit || !c.log.has(precedent(m)) {
 		return len(m.Entries) // Raft will take none of them
 	}
-	if c.backlogged() && c.checkpoint.Applied.Index < c.state.Commit {
+	if c.backlogged() && c.settled() < c.state.Commit {
 		return 0
 	}
 	for i, e := range m.Entries {
@@ -174,8 +174,6 @@ func (c *Core) appendable(m *pb.Message, commit uint64) int {
 
 // precedent is the entry that those of an append message follow.
 func precedent(m *pb.Message) Point { return Point{Term: m.GetLogTerm(), Index: m.GetIndex()} }
-
-func (c *Core) outOfRoom() bool { return c.disk.limited && c.disk.allowed <= 0 }
 
 // part is the append message for m.Entries[from:to].
 func part(m *pb.Message, from, to int, commit uint64) *pb.Message {

@@ -37,7 +37,7 @@ func (c *Core) sendAppends(to string, appends []*pb.Message) {
 		if lastOf(m) > c.state.Commit && member.Learner || overtakes {
 			count = 0
 		}
-		count = window.admit(m.Entries[:count], c.state.Commit, c.windowSize(to))
+		count = window.admit(m.Entries[:count], c.state.Commit, max(leastWindow, c.takenLately(to)))
 		if count > 0 || len(m.Entries) == 0 && !overtakes {
 			// The present commit index tells a former learner that it votes.
 			c.send(to, Message{Raft: part(m, 0, count, max(m.GetCommit(), c.state.Commit))})

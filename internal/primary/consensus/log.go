@@ -165,11 +165,11 @@ func (l *entryLog) bytesAfter(index uint64) int64 {
 	return l.ends[len(l.ends)-1] - l.ends[i] + sizeOf(l.entries[i])
 }
 
-// Surplus returns the highest applied index whose removal leaves at least keep bytes of log, and what that would free.
+// Surplus returns the highest settled index whose removal leaves at least keep bytes of log, and what that would free.
 func (c *Core) Surplus(keep int64) (index uint64, bytes int64) {
 	l := &c.log
-	applied := int(c.checkpoint.Applied.Index - l.base.Index)
-	index = l.base.Index + uint64(sort.Search(applied, func(i int) bool {
+	settled := int(c.settled() - l.base.Index)
+	index = l.base.Index + uint64(sort.Search(settled, func(i int) bool {
 		return l.bytesAfter(l.base.Index+uint64(i)+1) < keep
 	}))
 	return index, l.bytesAfter(l.base.Index) - l.bytesAfter(index)
@@ -178,7 +178,7 @@ func (c *Core) Surplus(keep int64) (index uint64, bytes int64) {
 // Compact drops the entries up to index, which the state machine must have made durable.
 func (c *Core) Compact(index uint64) {
 	l := &c.log
-	if index <= l.base.Index || index > c.checkpoint.Applied.Index {
+	if index <= l.base.Index || index > c.settled() {
 		return
 	}
 	drop := index - l.base.Index
@@ -208,8 +208,7 @@ func (c *Core) Excerpt(after uint64, size int64) (Message, error) {
 	}}, nil
 }
 
-// storage shows Raft the log. It runs ahead of the disk, which is harmless: Raft looks at its own unstable entries
-// first, and nothing that depends on the disk is sent until Written.
+// storage shows Raft the log. It runs ahead of the disk, which is harmless: no promise is sent until Written.
 type storage struct{ c *Core }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {

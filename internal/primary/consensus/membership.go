@@ -195,7 +195,7 @@ type handover struct {
 	applied map[string]bool
 }
 
-// lackData names the voters that are behind, unless a majority of them has applied all that was committed when the
+// lackData names the voters that are behind, unless a majority of them has settled all that was committed when the
 // change of a member was first considered. So must that member have, if it is among them.
 //
 // A voter acknowledges committed entries without their data, so Raft's own count does not say who has it. What is
@@ -206,7 +206,7 @@ func (c *Core) lackData(member string, voters []string) (behind []string) {
 		h = &handover{index: c.state.Commit, since: c.now, applied: map[string]bool{}}
 		c.reign.handovers[member] = h
 	}
-	h.applied[c.name] = c.checkpoint.Applied.Index >= h.index
+	h.applied[c.name] = c.settled() >= h.index
 	behind = slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return h.applied[name] })
 	if len(voters)-len(behind) > len(voters)/2 && !slices.Contains(behind, member) {
 		return nil
@@ -225,7 +225,7 @@ func (c *Core) lackData(member string, voters []string) (behind []string) {
 // noteApplied takes a voter's word on how far it has applied. One that has no log could not vote, and does not count.
 func (r *reign) noteApplied(name string, a *Answer) {
 	for _, h := range r.handovers {
-		h.applied[name] = a.Applied >= h.index && a.Last != Point{}
+		h.applied[name] = a.Applied-a.Unsaved >= h.index && a.Last != Point{}
 	}
 }
 

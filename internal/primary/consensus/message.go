@@ -56,6 +56,8 @@ type Answer struct {
 	Applied                uint64
 	Voters, Former, Coming []string
 	Changes                int
+	// Unsaved counts the applied entries that are not on the sender's disk yet.
+	Unsaved uint64 `cbor:",omitempty"`
 	// Vouch, from a leader, is a committed entry that was made after Run began.
 	Vouch Point
 	// Farewell is that of the last run to take part before Run.

@@ -27,8 +27,8 @@ type recovery struct {
 	since   ticks
 	// bound is the log that a candidate must have. It is zero once the voter's own log has got there.
 	bound Point
-	// reached is Config.Reached.
-	reached Point
+	// reached and saved are as in Config.
+	reached, saved Point
 	// note is Config.Note, once claimNote has brought it up to date.
 	note Note
 	// isVouched is set by TrustDisk.
@@ -53,7 +53,8 @@ func (c *Core) SetPeers(names []string) {
 func (c *Core) doubt() {
 	c.stop()
 	c.recovery = recovery{
-		peers: c.recovery.peers, reached: c.recovery.reached, answers: map[string]*Answer{}, since: c.now,
+		peers: c.recovery.peers, reached: c.recovery.reached, saved: c.recovery.saved,
+		answers: map[string]*Answer{}, since: c.now,
 	}
 	c.tickRecovery()
 }
@@ -96,7 +97,7 @@ func (c *Core) answer(to string, run uint64, isGlance bool) {
 func (c *Core) ownAnswer() *Answer {
 	a := &Answer{
 		Term: c.state.Term, Applied: c.checkpoint.Applied.Index, Voters: c.checkpoint.Voters(),
-		Former: c.checkpoint.Former,
+		Former: c.checkpoint.Former, Unsaved: c.checkpoint.Applied.Index - c.settled(),
 	}
 	if c.state.Sound { // otherwise this is the disk that was lost, and it cannot stand
 		a.Last = c.log.last()

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 // A narrow link has a queue. If a voter sends again what still waits there, the queue grows faster than it drains.
@@ -188,9 +186,6 @@ func TestAVoterWithASlowDiskCatchesUpWithManyWrites(t *testing.T) {
 		require.True(t, readAfterBacklog(t, seed, 700*ms, narrow), "seed %d", seed)
 		require.True(t, readAfterBacklog(t, seed, 1300*ms, wide), "seed %d", seed)
 		require.True(t, readAfterBacklog(t, seed, 1800*ms, wide), "seed %d", seed)
+		require.True(t, readAfterBacklog(t, seed, 2500*ms, wide), "seed %d", seed)
 	}
-	isInTime := readAfterBacklog(t, 0, 2500*ms, wide)
-	knownbug.Open(t, "voter-lags-in-storm-at-size", "the read is late", func(t require.TestingT) {
-		require.True(t, isInTime, "the read is late")
-	})
 }

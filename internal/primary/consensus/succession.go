@@ -184,7 +184,7 @@ func (c *Core) handOver(heir string) {
 }
 
 func (c *Core) mayInherit(name string) bool {
-	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.diskHangs(silenceTicks) || c.othersCanElect())
+	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.disk.hangs(silenceTicks, c.now) || c.othersCanElect())
 }
 
 // othersCanElect reports whether a majority without the leader could vote and take entries. Otherwise an heir would only depose the

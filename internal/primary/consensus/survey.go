@@ -30,8 +30,6 @@ type Pulse struct {
 	// Unable says that the sender could not help a new leader: it may not vote, or its disk is full, or has been busy with one
 	// write since the previous pulse.
 	Unable bool `cbor:",omitempty"`
-	// Slowness is how long the sender's latest writes of the log took.
-	Slowness ticks `cbor:",omitempty"`
 }
 
 // Stamp names a Pulse. It comes back as an echo, which is bulky so that it waits as long as an entry would.
@@ -220,8 +218,8 @@ func (c *Core) tickSurvey() {
 		return
 	}
 	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.chart[c.name], Intake: c.survey.takeIntake()}
-	pulse.Applied, pulse.Slowness = c.checkpoint.Applied.Index, c.disk.slowness
-	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.diskHangs(pulseTicks)
+	pulse.Applied = c.checkpoint.Applied.Index
+	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.disk.hangs(pulseTicks, c.now)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)
 		for _, e := range c.log.after(c.state.Commit) {

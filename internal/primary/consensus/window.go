@@ -8,7 +8,7 @@ import (
 
 // Raft would send a follower that is behind maxInflightBytes at once. A narrow link drops such a queue, and the appends that
 // follow the gap are then carried only to be refused. So committed entries, for which no write waits, go no faster than the
-// follower acknowledges them: it has as many bytes under way as it took in the last round trip, two of its writes and queueTicks.
+// follower acknowledges them: it has as many bytes under way as it took in the last round trip and queueTicks.
 const (
 	queueTicks  = 24
 	windowTicks = 100
@@ -64,20 +64,11 @@ func (w *window) noteAcknowledged(index uint64, now ticks) {
 	}
 }
 
-// windowSize leaves room for the entries that wait for a follower's disk: those of the write in progress, and of the next.
-func (c *Core) windowSize(to string) int64 {
-	var saving ticks
-	if pulse := c.survey.latest(to, c.now); pulse != nil {
-		saving = 2 * pulse.Slowness
-	}
-	return max(leastWindow, c.takenLately(to, saving))
-}
-
-// takenLately is the bytes that a follower has acknowledged in the last round trip, queueTicks and some more. The leader's own
+// takenLately is the bytes that a follower has acknowledged in the last round trip and queueTicks. The leader's own
 // measure of the round trip leaves out the queue of appends. An overdue echo must not count: the span would grow with a silence,
 // and a dead link look busy.
-func (c *Core) takenLately(to string, more ticks) (bytes int64) {
-	span := min(queueTicks+c.survey.peer(to).roundTrip+more, windowTicks)
+func (c *Core) takenLately(to string) (bytes int64) {
+	span := min(queueTicks+c.survey.peer(to).roundTrip, windowTicks)
 	for _, taken := range &c.reign.windowOf(idOf(to)).taken {
 		if c.now-taken.at < span {
 			bytes += taken.bytes
@@ -90,7 +81,7 @@ func (c *Core) takenLately(to string, more ticks) (bytes int64) {
 // first and be refused, and all of that backlog be sent again.
 func (c *Core) wouldOvertake(to string) bool {
 	w, via := c.reign.windowOf(idOf(to)), c.bulkyHop(to)
-	if via != w.via && len(w.sent) > 0 && w.sent[0].index <= c.state.Commit && c.takenLately(to, 0) >= leastWindow {
+	if via != w.via && len(w.sent) > 0 && w.sent[0].index <= c.state.Commit && c.takenLately(to) >= leastWindow {
 		return true
 	}
 	w.via = via

@@ -2,6 +2,7 @@
 package milestone
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -24,7 +25,20 @@ type Milestone struct {
 	Cluster string
 	Group   consensus.Group
 	Applied consensus.Point
+	// Saved is set if the voter's own disk had only come so far, since it applies what a majority has.
+	Saved consensus.Point `json:"-"`
 	Size
+}
+
+// OnDisk is the last applied entry that the voter's disk had. A disk that lacks it has gone back.
+func (m Milestone) OnDisk() consensus.Point { return cmp.Or(m.Saved, m.Applied) }
+
+// SavedThrough returns m for a voter whose disk has the committed entries up to one.
+func (m Milestone) SavedThrough(saved consensus.Point) Milestone {
+	if m.Saved = saved; saved.Index >= m.Applied.Index {
+		m.Saved = consensus.Point{}
+	}
+	return m
 }
 
 // Size tells a voter that cannot open its data whether the others could do without it. It is zero in the memory, and in the
@@ -57,7 +71,8 @@ func (m Milestone) checksum() uint64 {
 // Reaches reports whether recording another milestone would be no step forward.
 func (m Milestone) Reaches(other Milestone) bool {
 	return other.Group.IsZero() || other.Group.Epoch < m.Group.Epoch ||
-		other.Group == m.Group && other.Applied.Index <= m.Applied.Index
+		other.Group == m.Group &&
+			cmp.Or(cmp.Compare(other.Applied.Index, m.Applied.Index), cmp.Compare(other.OnDisk().Index, m.OnDisk().Index)) <= 0
 }
 
 // Places are the two places in which a voter records how far it has come. Its zero value has none.
@@ -102,7 +117,8 @@ func (places Places) read() (file, error) {
 	return saved, nil
 }
 
-// Recall gives the zero milestone if the memory has none of this cluster. It is five numbers of 8 bytes.
+// Recall gives the zero milestone if the memory has none of this cluster. It is seven numbers of 8 bytes, of which
+// earlier releases wrote five.
 func (places Places) Recall() Milestone {
 	if places.Memory == nil {
 		return Milestone{}
@@ -114,6 +130,9 @@ func (places Places) Recall() Milestone {
 		Cluster: places.Cluster, Group: consensus.Group{Epoch: r.Uint64(), ID: r.Uint64()},
 		Applied: consensus.Point{Term: r.Uint64(), Index: r.Uint64()},
 	}
+	if len(record) > encodedSize {
+		m.Saved = consensus.Point{Term: r.Uint64(), Index: r.Uint64()}
+	}
 	if err != nil || r.Close() != nil || !isOurs {
 		return Milestone{}
 	}
@@ -121,10 +140,15 @@ func (places Places) Recall() Milestone {
 }
 
 // Remember records a milestone in the memory, which must not be nil.
-func (places Places) Remember(m Milestone) error { return places.Memory.Write(m.encode()) }
+func (places Places) Remember(m Milestone) error {
+	order := binary.LittleEndian
+	return places.Memory.Write(order.AppendUint64(order.AppendUint64(m.encode(), m.Saved.Term), m.Saved.Index))
+}
+
+const encodedSize = 40
 
 func (m Milestone) encode() []byte {
-	record := binary.LittleEndian.AppendUint64(make([]byte, 0, 40), xxh3.HashString(m.Cluster))
+	record := binary.LittleEndian.AppendUint64(make([]byte, 0, encodedSize+16), xxh3.HashString(m.Cluster))
 	for _, number := range [...]uint64{m.Group.Epoch, m.Group.ID, m.Applied.Term, m.Applied.Index} {
 		record = binary.LittleEndian.AppendUint64(record, number)
 	}
@@ -148,8 +172,9 @@ func (m Milestone) OrLater(other Milestone) Milestone {
 	return other
 }
 
-// Save records a milestone in the file.
+// Save records in the file what the voter's disk had of a milestone, which no power loss takes back.
 func (places Places) Save(m Milestone, waived ...string) error {
+	m.Applied = m.OnDisk()
 	data, err := json.Marshal(file{m, new(m.checksum()), waived})
 	if err != nil {
 		return err

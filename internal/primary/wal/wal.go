@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -35,9 +36,9 @@ type Log struct {
 	sequence uint64
 	buffer   []byte
 
-	// tidying is held while segments are dropped, and is taken before mu.
+	// tidying is held while segments are dropped, and is taken before mu, which is held across no sync.
 	tidying  parallel.SlowLock
-	mu       parallel.SlowLock
+	mu       sync.Mutex
 	segments []segment
 	// hasRecycled is set while a file is ready to become the next segment.
 	hasRecycled bool
@@ -162,15 +163,18 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	next := segment{number: 1}
+	next, recycles := segment{number: 1}, l.hasRecycled // Tidy leaves that file alone until hasRecycled is cleared
 	if n := len(l.segments); n > 0 {
 		next.number = l.segments[n-1].number + 1
-	} else if err := l.makeDir(); err != nil {
-		return err
+	}
+	l.mu.Unlock()
+	if next.number == 1 {
+		if err := l.makeDir(); err != nil {
+			return err
+		}
 	}
 	source := filepath.Join(l.dir, "next")
-	if l.hasRecycled {
+	if recycles {
 		source = filepath.Join(l.dir, recycledName)
 	}
 	file, err := l.fs.OpenReadWrite(source)
@@ -178,13 +182,15 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	_, _ = rand.Read(l.salt[:]) // it never fails
-	if err = writeAt(file, appendHeader(nil, l.salt), 0); err == nil {
-		l.hasRecycled = false
-		err = l.fs.Rename(source, l.path(next.number))
+	if err := writeAt(file, appendHeader(nil, l.salt), 0); err != nil {
+		return errors.Join(err, file.Close())
 	}
-	if err == nil {
+	if err = l.fs.Rename(source, l.path(next.number)); err == nil {
 		err = disk.SyncDir(l.fs, l.dir)
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hasRecycled = l.hasRecycled && !recycles
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
@@ -59,7 +58,7 @@ func TestAConfirmedWriteOutlivesAPowerCutAndTheLossOfAMinority(t *testing.T) {
 	}
 }
 
-// A voter that applied what a majority has, whatever its own log has, would come back here with its store ahead of that log.
+// A voter applies what a majority has, so it comes back here with its store ahead of its own log.
 func TestPowerIsLostWhileOneRaftLogIsSecondsBehind(t *testing.T) {
 	for slow, whose := range []string{"the leader's", "another's"} {
 		for _, victims := range []string{"it alone", "all"} {
@@ -117,15 +116,26 @@ func TestASlowVoterThatDoesNotLeadDelaysNoWriteAtTheOthers(t *testing.T) {
 	}
 }
 
-func TestASlowDiskAtTheLeaderDelaysNoWrite(t *testing.T) {
-	var slowest time.Duration
-	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
-		voters[0].slowDisk(500*time.Millisecond, 500*time.Millisecond)
-		slowest = g.slowestWrite(g.writeFor(10*time.Second, voters...))
-	})
-	knownbug.Open(t, "voter-lags-in-storm-at-size", "the write is late", func(t require.TestingT) {
-		require.Less(t, slowest, promptWrite, "the write is late")
-	})
+func TestASlowDiskAtTheLeaderDelaysNoWrite(t *testing.T) { checkSlowDisks(t, 3, 0) }
+
+func TestASlowDiskAtAnotherVoterDelaysNoWrite(t *testing.T) { checkSlowDisks(t, 3, 1) }
+
+func TestSlowDisksAtTwoOfFiveVotersDelayNoWrite(t *testing.T) { checkSlowDisks(t, 5, 0, 1) }
+
+// checkSlowDisks writes at every voter. A leader whose syncs take 3 s also hands over meanwhile.
+func checkSlowDisks(t *testing.T, count int, slow ...int) {
+	for _, sync := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			var slowest time.Duration
+			withRealVoters(t, count, func(g *realGroup, voters []*realVoter) {
+				for _, i := range slow {
+					voters[i].slowDisk(sync, sync)
+				}
+				slowest = g.slowestWrite(g.writeFor(10*time.Second, voters...))
+			})
+			require.Less(t, slowest, promptWrite)
+		})
+	}
 }
 
 // The relay has had no word of the power loss, so it still asks that voter first.
