@@ -109,7 +109,7 @@ func (c *Core) sendPending() {
 // Otherwise a write could overtake the one that it builds on, and be refused as a conflict.
 func (c *Core) sendCommand(command *pendingCommand) {
 	i, _ := c.pending.find(command.ID, c.run)
-	via := c.bulkyHop(c.leader)
+	via := c.routes.bulkyHop(c.leader, c.now)
 	switch {
 	case c.leader == "" || i > 0 && c.pending.list[i-1].Term != c.state.Term:
 		return
@@ -118,7 +118,7 @@ func (c *Core) sendCommand(command *pendingCommand) {
 	case command.Term != c.state.Term || c.now < command.resendAt:
 		return
 	case via != c.leader && command.via == c.leader: // the last copy may never leave the link that is now gone round
-	case c.now < command.resendAt+c.transit(c.leader):
+	case c.now < command.resendAt+c.routes.transit(c.leader):
 		return
 	}
 	command.via = via

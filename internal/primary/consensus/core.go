@@ -101,13 +101,8 @@ type Core struct {
 	// names has every voter heard of, by Raft ID.
 	names map[uint64]string
 
-	// chart, peaks, detours and cut follow from survey, at each tick. None is changed in place.
-	survey  survey
-	chart   chart
-	peaks   peaks
-	detours map[string]string
-	cut     []string
-
+	survey       survey
+	routes       routes
 	recovery     recovery
 	testimony    testimony
 	notes        notes
@@ -138,6 +133,7 @@ func New(config Config, host Host) *Core {
 		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}, kept: map[ID]func(){}},
 		notes:  notes{keep: config.KeepNote, told: map[string]heardTally{}, askers: map[string]askers{}},
 	}
+	c.routes.survey = &c.survey
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
 	c.recovery.reached, c.recovery.saved = config.Reached, config.Saved
@@ -468,7 +464,7 @@ type Status struct {
 // Status returns the voter's state. Callers must not change the slices.
 func (c *Core) Status() Status {
 	s := Status{
-		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.nextHop(c.leader), Cut: c.cut,
+		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.routes.nextHop(c.leader), Cut: c.routes.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
 		Old: c.log.last().Before(c.recovery.saved), Last: c.log.last(),
 	}

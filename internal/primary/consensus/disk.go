@@ -65,7 +65,7 @@ func (d *diskQueue) holdsVote() bool {
 // earlyAck returns the part of a waiting acknowledgement that promises nothing, since it is committed, if that goes beyond
 // acked. A leader sends only so much that is not acknowledged. It is nil while the disk is quick, which saves the message.
 func (d *diskQueue) earlyAck(state State, acked Point, now ticks) *pb.Message {
-	if d.slowness == 0 && !d.hangs(1, now) {
+	if d.delay(now) == 0 {
 		return nil
 	}
 	for _, held := range [...][]*pb.Message{d.waiting, d.inFlight} {
@@ -77,6 +77,14 @@ func (d *diskQueue) earlyAck(state State, acked Point, now ticks) *pb.Message {
 		}
 	}
 	return nil
+}
+
+// delay is slowness, or the whole ticks of the write in progress if those are more.
+func (d *diskQueue) delay(now ticks) ticks {
+	if d.busy {
+		return max(d.slowness, now-d.since-1)
+	}
+	return d.slowness
 }
 
 // hangs reports whether the write in progress has taken longer than a span.

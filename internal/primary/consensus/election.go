@@ -47,7 +47,7 @@ func (c *Core) rank(leader string) (rank ticks) {
 func (c *Core) Lost(name string) {
 	delete(c.notes.told, name)
 	c.chooseWitness()
-	if c.node != nil && c.reign == nil && name == c.leader && c.nextHop(name) == name {
+	if c.node != nil && c.reign == nil && name == c.leader && c.routes.nextHop(name) == name {
 		c.awaitLeader(name, 0)
 		c.election.lost = true
 		c.tickElection()
@@ -150,25 +150,6 @@ func (c *Core) matches() map[uint64]uint64 {
 	matches := map[uint64]uint64{}
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matches[id] = p.Match })
 	return matches
-}
-
-// Abdicate asks the most advanced voter that is fit to take over. The result is empty if there is none, or if this
-// voter does not lead.
-func (c *Core) Abdicate() (heir string) {
-	if c.reign == nil {
-		return ""
-	}
-	matches, most := c.matches(), uint64(0)
-	for _, name := range c.checkpoint.Voters() {
-		if match := matches[idOf(name)]; c.mayInherit(name) && match > most {
-			heir, most = name, match
-		}
-	}
-	if heir != "" {
-		c.node.TransferLeader(idOf(heir))
-		c.drain()
-	}
-	return heir
 }
 
 // resetProgress makes Raft find out afresh what a follower has. Raft never lowers that figure for a member, so the

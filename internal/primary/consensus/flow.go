@@ -29,21 +29,3 @@ func (r *reign) noteAnswer(m *pb.Message, now ticks) {
 		delete(r.offered, m.GetFrom())
 	}
 }
-
-// transit is how long a bulky message to a voter may be on its way, as far as is known. It grows with the time for
-// which a queue stands still. The direct link counts beside a detour, since an earlier copy may have gone by it.
-func (c *Core) transit(to string) (longest ticks) {
-	for _, via := range []string{to, c.nextHop(to)} {
-		if delay := c.chart.delay(c.name, via) + c.chart.delay(via, to); delay < unreachable {
-			longest = max(longest, delay+pulseTicks+1) // the other end's findings are that old
-		}
-	}
-	return longest
-}
-
-// sendsFreely reports whether bulky messages reach a voter soon, however long those take that come from it. A detour
-// would then gain them nothing, and would reorder them.
-func (c *Core) sendsFreely(to string) bool {
-	age := c.now - c.survey.peer(to).heardAt // the last findings before a cut look good
-	return c.chart.delay(c.name, to) < unreachable && c.chart[to][c.name]+age <= silenceTicks
-}

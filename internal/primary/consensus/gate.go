@@ -216,7 +216,7 @@ func (c *Core) release(index uint64) {
 func (c *Core) fetch(from string, command Command) {
 	if len(command.Data) > 0 && !c.gate.fetching[command.ID] {
 		c.gate.fetching[command.ID] = true
-		c.host.Fetch(c.sourceFor(from), command)
+		c.host.Fetch(c.routes.sourceFor(from), command)
 	}
 }
 

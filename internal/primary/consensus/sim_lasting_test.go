@@ -98,7 +98,7 @@ func (n *simNode) plantAfterTick() {
 	case "keep a half-cut leader":
 		c.succession.cutFor = 0
 	case "take no detour":
-		c.detours = nil
+		c.routes.detours = nil
 	case "take over without a trial":
 		c.succession.load, c.succession.carried = 0, 0
 	}
@@ -274,7 +274,7 @@ func TestOnlyALinkThatCarriesNothingCountsAsCut(t *testing.T) {
 		}
 		isCut := func() bool { return len(far.core.Status().Cut)+len(leader.core.Status().Cut) > 0 }
 		require.False(t, w.runUntil(20*time.Second, isCut), "seed %d", seed)
-		require.NotEmpty(t, far.core.detours, "seed %d", seed)
+		require.NotEmpty(t, far.core.routes.detours, "seed %d", seed)
 		w.sever(leader, far, time.Hour)
 		w.sever(far, leader, time.Hour)
 		require.True(t, w.runUntil(10*time.Second, isCut), "seed %d", seed)

@@ -67,6 +67,8 @@ type simNode struct {
 	slowApply time.Duration
 	// slowSync is added to each write of the Raft log.
 	slowSync time.Duration
+	// applied and saved are its milestones, if the scenario has slowDisks.
+	applied, saved Point
 	// unheardBy names a voter that gets none of this run's messages, by any way.
 	unheardBy string
 	// unflushed are writes that a planted bug has reported as durable too soon.
@@ -97,11 +99,14 @@ func (n *simNode) start() {
 		keepNote = func(note Note) { n.note = DecodeNote(note.Encode()) }
 	}
 	n.core = New(Config{
-		KeepNote: keepNote, Note: n.note,
+		KeepNote: keepNote, Note: n.note, Reached: n.applied, Saved: n.saved,
 		Name: n.name, Peers: peers, Checkpoint: n.machine.Checkpoint, Log: n.disk.clone().log,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		Date: func([]byte) bool { return true },
 	}, n)
+	if n.slowDisks {
+		n.checkStartAfterSlowDisk()
+	}
 	n.every(TickInterval, func() {
 		n.plant()
 		n.core.Tick()
@@ -244,6 +249,9 @@ func (n *simNode) Apply(entries []Committed) {
 			n.applyEntry(e)
 		}
 		n.core.Applied()
+		if s := n.core.Status(); n.slowDisks && n.applied.Before(s.Applied) {
+			n.applied, n.saved = s.Applied, s.Saved
+		}
 	})
 }
 

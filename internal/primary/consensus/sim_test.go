@@ -251,6 +251,9 @@ func simulate(seed uint64, adjust func(*scenario)) (w *world, failure string) {
 	if w.notes {
 		w.after(time.Second, w.killsBesideAnAbsentVoter)
 	}
+	if w.slowDisks {
+		w.after(time.Second, w.slowADisk)
+	}
 	if w.cleanStops {
 		w.after(time.Second, w.faultsAroundFarewells)
 	} else {

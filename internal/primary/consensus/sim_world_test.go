@@ -57,6 +57,8 @@ type scenario struct {
 	keepsLog bool
 	// premises has some writes do without a read round, and read rounds overlap.
 	premises bool
+	// slowDisks has each voter's disk slow now and then, and gives each start the milestones of the run before.
+	slowDisks bool
 	// bug names a planted fault.
 	bug string
 }

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -81,8 +79,8 @@ func (c *Core) tickSuccession() {
 		return
 	}
 	voters := c.checkpoint.Voters()
-	theirs, theyReach := c.chart.asLeader(c.leader, voters)
-	own, reach := c.chart.asLeader(c.name, voters)
+	theirs, theyReach := c.routes.chart.asLeader(c.leader, voters)
+	own, reach := c.routes.chart.asLeader(c.name, voters)
 	turn := c.rank(c.leader) * 2 * turnTicks
 
 	s.cutFor++
@@ -149,70 +147,4 @@ func (c *Core) judgeTrial(leaders ticks, voters int) {
 		// This asks for votes even of those that still hear the leader.
 		c.step(&pb.Message{Type: new(pb.MsgTimeoutNow), From: new(idOf(c.leader)), To: &c.id, Term: new(c.state.Term)})
 	}
-}
-
-// HandOver asks the leader once to make way for a voter. It does so if that voter is fit and has caught up.
-func (c *Core) HandOver(heir string) error {
-	switch {
-	case !slices.Contains(c.checkpoint.Voters(), heir):
-		return fmt.Errorf("%s is not a voter of the primary group", heir)
-	case c.reign != nil:
-		c.handOver(heir)
-	case c.leader != "":
-		c.send(c.leader, Message{Heir: heir})
-	}
-	return nil
-}
-
-// GiveWay offers the lead to a voter, if this one has it.
-func (c *Core) GiveWay(heir string) {
-	if c.reign != nil {
-		c.handOver(heir)
-	}
-}
-
-// handOver passes over an heir that is far behind, since no write is taken while it catches up.
-func (c *Core) handOver(heir string) {
-	match, owesReads := c.matches()[idOf(heir)], c.owesReads()
-	if c.reign.pendingHeir = ""; (match == 0 || owesReads) && c.mayInherit(heir) {
-		c.reign.pendingHeir = heir
-	} else if c.mayInherit(heir) && match >= c.log.base.Index &&
-		c.log.bytesAfter(match) <= c.log.bytesAfter(c.state.Commit)+maxMessageBytes {
-		c.node.TransferLeader(idOf(heir))
-		c.drain()
-	}
-}
-
-func (c *Core) mayInherit(name string) bool {
-	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.disk.hangs(silenceTicks, c.now) || c.othersCanElect())
-}
-
-// othersCanElect reports whether a majority without the leader could vote and take entries. Otherwise an heir would only depose the
-// leader, and end all reads. A voter need not be fit for that: it may be waiting for this leader's data.
-func (c *Core) othersCanElect() bool {
-	voters, able := c.checkpoint.Voters(), 0
-	for _, name := range voters {
-		if pulse := c.survey.latest(name, c.now); name != c.name && pulse != nil && !pulse.Unable {
-			able++
-		}
-	}
-	return able > len(voters)/2
-}
-
-// outpaced reports whether the leader's state machine is stuck, and another's is not. A command that is slow on every
-// voter is no reason to hand over. A voter that sends no pulses is taken to be ahead.
-func (c *Core) outpaced() bool {
-	r, applying := c.reign, c.machine.entries
-	isAhead := func(name string) bool {
-		pulse := c.survey.latest(name, c.now)
-		return c.mayInherit(name) && (pulse == nil || pulse.Applied >= applying[len(applying)-1].Index)
-	}
-	if len(applying) == 0 || !slices.ContainsFunc(c.checkpoint.Voters(), isAhead) {
-		r.outpacedFor = 0
-		return false
-	}
-	// Two sound voters differ in speed too, by a share of the time that the job takes.
-	took := c.now - c.machine.since
-	r.outpacedFor = min(r.outpacedFor+1, took)
-	return took > stallTicks && r.outpacedFor > took/2
 }

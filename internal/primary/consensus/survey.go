@@ -30,6 +30,8 @@ type Pulse struct {
 	// Unable says that the sender could not help a new leader: it may not vote, or its disk is full, or has been busy with one
 	// write since the previous pulse.
 	Unable bool `cbor:",omitempty"`
+	// Slowness is how long the sender's latest writes of the log have taken, counting the one in progress.
+	Slowness ticks `cbor:",omitempty"`
 }
 
 // Stamp names a Pulse. It comes back as an echo, which is bulky so that it waits as long as an entry would.
@@ -157,51 +159,6 @@ func (c chart) asLeader(name string, voters []string) (majority ticks, reached i
 	return delays[len(voters)/2], reached
 }
 
-// peaks has the worst recent delay of each link that is not cut, times fadeTicks.
-type peaks map[[2]string]ticks
-
-// fadeTicks is how long a peak takes to fade by one tick.
-const fadeTicks = 8
-
-// next returns the peaks of one tick later.
-func (p peaks) next(c chart, names []string) peaks {
-	next := peaks{}
-	for _, a := range names {
-		for _, b := range names {
-			if link, delay := [2]string{a, b}, c.delay(a, b); delay < unreachable {
-				next[link] = max(p[link]-1, min(delay, 2*quorumTicks)*fadeTicks)
-			}
-		}
-	}
-	return next
-}
-
-// detours maps each voter whose link from this one is cut or far too slow to a voter that can pass messages on.
-// One in between is enough: a voter that reaches a majority reaches a member of the leader's.
-// The way round counts at its recent worst. A narrow link looks idle between two writes, and a detour would give it
-// a second copy of all that is under way.
-func (c chart) detours(from string, names []string, recent peaks, mayForward func(string) bool) map[string]string {
-	worst := func(a, b string) ticks { return max(c.delay(a, b), recent[[2]string{a, b}]/fadeTicks) }
-	detours := map[string]string{}
-	for _, to := range names {
-		best := (c.delay(from, to) - silenceTicks) / 4
-		for _, via := range names {
-			if delay := worst(from, via) + worst(via, to); delay < best && mayForward(via) {
-				best, detours[to] = delay, via
-			}
-		}
-	}
-	return detours
-}
-
-// Forward carries a message round a bad link, by way of a third voter.
-type Forward struct {
-	From, To string
-	Bulky    bool
-	// Message is encoded, and is not itself a Forward.
-	Message []byte
-}
-
 func (c *Core) tickSurvey() {
 	names := slices.Sorted(maps.Values(c.names))
 	if c.node != nil { // a voter that doubts its disk cannot tell who the members are
@@ -210,15 +167,12 @@ func (c *Core) tickSurvey() {
 			return !member && c.survey.latest(name, c.now) == nil
 		})
 	}
-	c.chart = c.survey.chart(c.now)
-	c.peaks = c.peaks.next(c.chart, names)
-	c.detours = c.chart.detours(c.name, names, c.peaks, c.mayForward)
-	c.cut = c.findCut(names)
+	c.routes.update(names, c.mayForward, c.now)
 	if c.now%pulseTicks != 1 {
 		return
 	}
-	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.chart[c.name], Intake: c.survey.takeIntake()}
-	pulse.Applied = c.checkpoint.Applied.Index
+	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.routes.chart[c.name], Intake: c.survey.takeIntake()}
+	pulse.Applied, pulse.Slowness = c.checkpoint.Applied.Index, c.disk.delay(c.now)
 	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.disk.hangs(pulseTicks, c.now)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)
@@ -232,31 +186,6 @@ func (c *Core) tickSurvey() {
 			c.sendDirectly(name, Message{Pulse: pulse, Tally: c.tallyOf(name)})
 		}
 	}
-}
-
-// findCut waits before it calls a link cut, since every link looks so until its first echo has come.
-func (c *Core) findCut(names []string) (cut []string) {
-	for _, name := range names {
-		if name == c.name {
-			continue
-		}
-		peer := c.survey.peer(name)
-		if peer.bypassedFor++; c.nextHop(name) == name || c.chart.delay(c.name, name) < unreachable {
-			peer.bypassedFor = 0
-		}
-		if peer.bypassedFor > quorumTicks {
-			cut = append(cut, name)
-		}
-	}
-	return cut
-}
-
-// sourceFor returns whom to ask for a voter's data. The voter in between may lack it, so a late link is still better.
-func (c *Core) sourceFor(name string) string {
-	if slices.Contains(c.cut, name) {
-		return c.nextHop(name)
-	}
-	return name
 }
 
 // HaveApplied lists the other voters that have lately said that they have applied the log up to an index.
@@ -297,58 +226,5 @@ func (c *Core) receiveEcho(from string, echo *Stamp) {
 		c.succession.noteEcho(from, echo.Sent)
 	default:
 		c.survey.noteEcho(from, echo.Sent, c.now)
-	}
-}
-
-// nextHop returns the voter by way of which another is best reached, which is most often that one itself.
-func (c *Core) nextHop(name string) string {
-	if via, ok := c.detours[name]; ok {
-		return via
-	}
-	return name
-}
-
-// bulkyHop is nextHop for a bulky message.
-func (c *Core) bulkyHop(to string) string {
-	if via := c.nextHop(to); via != to && !c.sendsFreely(to) {
-		return via
-	}
-	return to
-}
-
-func (c *Core) send(to string, m Message) {
-	via := c.nextHop(to)
-	if m.Bulky() {
-		via = c.bulkyHop(to)
-	}
-	if via != to {
-		encoded, err := c.sign(m).Append(nil)
-		if err != nil {
-			return // as a link would
-		}
-		m = Message{Forward: &Forward{From: c.name, To: to, Bulky: m.Bulky(), Message: encoded}}
-	}
-	c.sendDirectly(via, m)
-}
-
-func (c *Core) sendDirectly(to string, m Message) {
-	if c.leave == nil {
-		c.host.Send(to, c.sign(m))
-	}
-}
-
-// mayForward reports whether a voter is believed when it says whose message it brings.
-func (c *Core) mayForward(name string) bool {
-	_, member := c.checkpoint.Find(name)
-	return member || c.node == nil
-}
-
-func (c *Core) receiveForward(from string, f *Forward) {
-	if f.To != c.name {
-		if f.From == from {
-			c.sendDirectly(f.To, Message{Forward: f})
-		}
-	} else if m, err := ParseMessage(f.Message); err == nil && m.Forward == nil && c.mayForward(from) {
-		c.receive(f.From, m)
 	}
 }

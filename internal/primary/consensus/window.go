@@ -80,7 +80,7 @@ func (c *Core) takenLately(to string) (bytes int64) {
 // wouldOvertake reports whether an append would now go by another way than a backlog that is still arriving. It would come
 // first and be refused, and all of that backlog be sent again.
 func (c *Core) wouldOvertake(to string) bool {
-	w, via := c.reign.windowOf(idOf(to)), c.bulkyHop(to)
+	w, via := c.reign.windowOf(idOf(to)), c.routes.bulkyHop(to, c.now)
 	if via != w.via && len(w.sent) > 0 && w.sent[0].index <= c.state.Commit && c.takenLately(to) >= leastWindow {
 		return true
 	}

@@ -24,7 +24,7 @@ func (plan Plan) isRestored(opts Options) bool {
 	_, noLog := opts.filesystem().Stat(wal.DirIn(opts.Dir))
 	furthest := opts.Milestones.Furthest() // without one, a copy looks like a survivor
 	return noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
-		plan.Log.Yields(consensus.LogEnd{Group: furthest.Group, Last: furthest.Applied})
+		plan.Log.Yields(consensus.LogEnd{Group: furthest.Group, Last: furthest.OnDisk()})
 }
 
 // distrust shuts out whoever a restored backup cannot vouch for. It does not know which tokens have been revoked since,
