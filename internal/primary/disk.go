@@ -21,7 +21,7 @@ const (
 	tidyInterval  = 100 * time.Millisecond
 )
 
-// writeLog keeps trying while the disk fails. The core then sees a slow write, and lets the others go on without it.
+// writeLog keeps trying while the disk fails. The core then lets the others go on without it.
 func (rl *raftLog) writeLog(ctx context.Context, record consensus.Record) {
 	if rl.seat.retryOnDisk(ctx, troubleLog, func() error { return rl.appendRecord(ctx, record) }) {
 		rl.seat.tell((*consensus.Core).Written)
@@ -30,7 +30,12 @@ func (rl *raftLog) writeLog(ctx context.Context, record consensus.Record) {
 
 // appendRecord makes all that the entries reach durable. A chunk that came with an earlier entry is in the Raft log
 // until the store has it on disk. Any other came by a stage, and may be present but not yet flushed.
-func (rl *raftLog) appendRecord(ctx context.Context, record consensus.Record) error {
+func (rl *raftLog) appendRecord(ctx context.Context, record consensus.Record) (err error) {
+	defer func() {
+		if err != nil {
+			rl.seat.tell((*consensus.Core).WriteFailed)
+		}
+	}()
 	if err := rl.seat.displaced(); err != nil {
 		return err
 	}

@@ -27,8 +27,8 @@ type diskQueue struct {
 	since             ticks
 	// slowness is the whole ticks that the slowest of the latest writes took, up to stallTicks.
 	slowness ticks
-	// full is set while the voter sits out for want of room.
-	full bool
+	// full is set while the voter sits out for want of room, and failing while the host tries a write again.
+	full, failing bool
 	// allowed is the bytes of entries that may still come, if the host has limited those.
 	allowed int64
 	limited bool
@@ -129,12 +129,16 @@ func (c *Core) flush() {
 	c.host.Write(record)
 }
 
+// WriteFailed says that the host is trying the write in progress again. The voter takes no entries until that has ended.
+func (c *Core) WriteFailed() { c.disk.failing = true }
+
 // Written ends a Host.Write.
 func (c *Core) Written() {
 	d := &c.disk
 	messages := d.inFlight
 	d.slowness = max(d.slowness*3/4, min(c.now-d.since-1, stallTicks))
-	d.logged, d.inFlight, d.busy, d.sound = max(d.logged, d.logging), nil, false, d.saved.Sound
+	d.logged, d.sound = max(d.logged, d.logging), d.saved.Sound
+	d.inFlight, d.busy, d.failing = nil, false, false
 	c.keepNote(c.notes.saving)
 	c.deliverAll(messages)
 	c.flush()

@@ -45,7 +45,7 @@ func (c *Core) receiveFromLeader(from string, m *pb.Message) {
 	switch {
 	case m.GetType() == pb.MsgHeartbeat:
 		c.receiveHeartbeat(from, m)
-	case c.machine.copying || c.disk.full:
+	case c.machine.copying || c.disk.full || c.disk.failing:
 	case m.GetType() == pb.MsgApp && c.disk.isOutOfRoom() && (len(m.Entries) > 0 || c.log.has(precedent(m))):
 		// The leader sends the entries again, and would do so at once if an empty probe were accepted.
 	case m.GetType() == pb.MsgApp:

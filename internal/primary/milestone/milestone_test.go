@@ -1,6 +1,7 @@
 package milestone
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
@@ -49,4 +51,20 @@ func TestAMarkOfAnEarlierRunThatIsCopiedOverTheFileIsACopy(t *testing.T) {
 	require.False(t, IsCopy(path))
 	require.NoError(t, os.WriteFile(path, earlier, 0o600))
 	require.True(t, IsCopy(path))
+}
+
+func TestOnlyTheMemoryIsAheadOfTheDisk(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "reached")
+	places := Places{File: file, Memory: volatile.Of(t.TempDir(), file, ""), Cluster: "c"}
+	defer places.Memory.Close()
+	require.NoError(t, places.Memory.Write(reached.encode()))
+	require.Equal(t, reached, places.Recall(), "earlier releases wrote this")
+
+	saved := consensus.Point{Term: 1, Index: 30}
+	ahead := reached.SavedThrough(saved)
+	require.NoError(t, errors.Join(places.Save(ahead), places.Remember(ahead)))
+	require.Equal(t, ahead, places.Furthest())
+	require.False(t, ahead.Reaches(reached), "the disk's catching up is a step forward")
+	places.Memory.Remove()
+	require.Equal(t, saved, places.Furthest().Applied)
 }

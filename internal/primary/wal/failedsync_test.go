@@ -96,3 +96,24 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	require.NoError(b, log.Close())
 }
+
+// A voter measures its room, and pings the others, in one loop.
+func TestTheLogTellsItsSizeDuringEverySync(t *testing.T) {
+	var log *Log
+	var syncs int
+	log, _, err := Open(disktest.Over(errorfs.Wrap(vfs.NewCrashableMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			syncs++
+			require.True(t, log.mu.TryLock(), "Bytes would wait for the sync of %s", op.Path)
+			log.mu.Unlock()
+		}
+		return nil
+	}))), dir, 0)
+	require.NoError(t, err)
+	for i := range uint64(4) {
+		require.NoError(t, log.Append(record(1, i+1, 1, SegmentSize/2)))
+		require.NoError(t, log.Tidy(i))
+	}
+	require.Greater(t, syncs, 4)
+	require.NoError(t, log.Close())
+}

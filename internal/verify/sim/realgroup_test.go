@@ -138,6 +138,27 @@ func checkSlowDisks(t *testing.T, count int, slow ...int) {
 	}
 }
 
+// The Raft log and the store of one voter are each slow or not by chance, and that changes every few seconds.
+func TestSlowDisksOfAMinorityExcuseNothing(t *testing.T) {
+	for slow := range 3 {
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			var slowest time.Duration
+			var refused int
+			withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+				d, refusedBefore := newDice(uint64(slow), 0), g.w.result.Seen["voter's read refused"]
+				var writes []*write
+				for range 5 {
+					voters[slow].slowDisk(d.upTo(pick(d, []time.Duration{time.Second, slowestSync})), d.upTo(d.upTo(slowestSync)))
+					writes = append(writes, g.writeFor(time.Second+d.upTo(3*time.Second), voters...)...)
+				}
+				slowest, refused = g.slowestWrite(writes), g.w.result.Seen["voter's read refused"]-refusedBefore
+			})
+			require.Less(t, slowest, promptWrite)
+			require.Zero(t, refused)
+		})
+	}
+}
+
 // The relay has had no word of the power loss, so it still asks that voter first.
 func TestAnEmptyVoterPassesOnTheReadsOfFollowers(t *testing.T) {
 	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
