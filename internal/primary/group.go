@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -84,6 +85,8 @@ type Options struct {
 	FS disk.FS
 	// Clock is nil for the machine's.
 	Clock clocks.Source
+	// OwnDelay is nil for a voter that measures that itself.
+	OwnDelay *owndelay.Meter
 	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB, or less on
 	// a small disk.
 	RaftLogBytes int64
@@ -125,6 +128,7 @@ type Group struct {
 	asking     *asking
 	leadership *leadership
 	hearing    *hearing
+	ownDelay   *owndelay.Meter
 	landings   repo.Landings
 	contests   contests
 	// planning is held while a promotion is planned, since there is one place for its rehearsal.
@@ -180,7 +184,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 	g.seat.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.Checkpoint(), Log: record,
 		Reached: reached.Applied, Saved: reached.OnDisk(), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
-		Date: g.date, Halted: g.seat.halted.Load() != nil, Note: opts.Milestones.RecallNote(), KeepNote: opts.Milestones.KeepNote,
+		OwnDelay: g.ownDelay.Delay, Date: g.date, Halted: g.seat.halted.Load() != nil, Note: opts.Milestones.RecallNote(), KeepNote: opts.Milestones.KeepNote,
 	}, host{g})
 	g.routing.reroute()
 	server.Handle(detourService, g.links.serveDetour)
@@ -207,6 +211,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	}
 	around.settings.Store(&opts.Settings)
 	g := &Group{surroundings: around, machine: m, rooms: room.NewWatch(name), calls: &leaderCalls{}}
+	g.ownDelay = cmp.Or(opts.OwnDelay, new(owndelay.Meter))
 	g.prepared = &preparedWrites{
 		store: opts.Store, format: opts.Format, byID: map[consensus.ID]*preparedWrite{},
 		toUnpack: make(chan *preparedWrite, unpackQueue),
@@ -255,6 +260,7 @@ func (g *Group) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		g.keepTime, g.keepCurrent, g.leadership.keepFloor, g.leadership.keepDecisions, g.raftLog.tidyLog, g.history.backfill, g.watchRoom,
 		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun, g.applier.releaseTail, g.leadership.watchLag,
+		g.watchOwnDelay,
 		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
 		handleEach(g.leadership.reports, g.leadership.observe),
 		handleEach(g.leadership.joins.waiting, g.leadership.joins.order),
@@ -285,6 +291,12 @@ func (g *Group) keepTime(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (g *Group) watchOwnDelay(ctx context.Context) {
+	if began := time.Now(); g.opts.OwnDelay == nil {
+		g.ownDelay.Watch(ctx, func() time.Duration { return time.Since(began) }, owndelay.LeastDetour/2)
 	}
 }
 

@@ -16,6 +16,7 @@ func (g *Group) Status() status.Node {
 		Self: g.opts.Self, State: status.Ready, Epoch: head.Epoch.Number, Position: head.Position, Whole: head.Position,
 		Durable: g.store.Durable().Position, Oldest: g.store.Oldest(), Floor: g.seat.roster().Rules.Floor,
 		Staleness: -1, Refs: stats.Refs, DiskBytes: stats.DiskBytes, BytesReceived: g.transfer.Received(),
+		OwnDelay: g.ownDelay.Delay(),
 	}
 	node.Retention, node.SeeksHistory = new(g.settings.Load().Retention()), g.history.seeksHistory()
 	node.FillsHistory = node.SeeksHistory && !g.history.beganComplete.Load()

@@ -17,6 +17,15 @@ const (
 	spans = 5
 )
 
+// LeastDetour is the cost of any change of source or of leader.
+const LeastDetour = 40 * time.Millisecond
+
+// IsWorthADetour is the one rule for leaving a slow node. usual is the own delay of the others that are concerned, so nobody moves
+// if all are starved.
+func IsWorthADetour(delay, usual, detour time.Duration) bool {
+	return delay-2*usual > max(detour, LeastDetour)
+}
+
 // Meter has a node's lasting delay: the median of the longest waits of its latest spans. A stall falls into one span however
 // long it is, so it takes three to raise the delay, and three calm spans to lower it again.
 //

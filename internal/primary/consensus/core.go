@@ -74,9 +74,11 @@ type Config struct {
 	Log Record
 	// Date, unless it is nil, may write the time into a command that a leader takes into its log, and reports whether it
 	// did. Reads are told of such commands while they are Unsaved.
-	Date   func(data []byte) bool
-	Random *rand.Rand
-	Logger *slog.Logger
+	Date func(data []byte) bool
+	// OwnDelay, unless it is nil, tells how long work has lately waited inside the host, as when it is short of CPU.
+	OwnDelay func() time.Duration
+	Random   *rand.Rand
+	Logger   *slog.Logger
 }
 
 // Core is one run of one voter. It is not safe for concurrent use.
@@ -107,6 +109,7 @@ type Core struct {
 	testimony    testimony
 	notes        notes
 	succession   succession
+	ownDelay     ownDelay
 	election     election
 	disk         diskQueue
 	machine      machineQueue
@@ -128,10 +131,11 @@ func New(config Config, host Host) *Core {
 	c := &Core{
 		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
-		date: config.Date, halted: config.Halted, withheld: map[string][]*pb.Message{},
-		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
-		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}, kept: map[ID]func(){}},
-		notes:  notes{keep: config.KeepNote, told: map[string]heardTally{}, askers: map[string]askers{}},
+		date: config.Date, halted: config.Halted, ownDelay: ownDelay{measure: config.OwnDelay},
+		withheld: map[string][]*pb.Message{},
+		survey:   survey{self: config.Name, peers: map[string]*surveyed{}},
+		gate:     gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}, kept: map[ID]func(){}},
+		notes:    notes{keep: config.KeepNote, told: map[string]heardTally{}, askers: map[string]askers{}},
 	}
 	c.routes.survey = &c.survey
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
@@ -157,6 +161,7 @@ func (c *Core) Tick() {
 		c.sayFarewell()
 		return
 	}
+	c.ownDelay.tick()
 	c.tickSurvey()
 	c.tickRecovery()
 	c.chooseWitness()

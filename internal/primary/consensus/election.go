@@ -101,10 +101,12 @@ type reign struct {
 	windows map[uint64]*window
 	// outpacedFor is how long another voter has had the entries applied that this one is still applying.
 	outpacedFor ticks
-	vouchers    map[string]voucher
-	sessions    map[uint64]*session
-	parked      []parked
-	dated       datedEntries
+	// starvedFor is how long another voter would have made a quicker leader. It is negative during a rest.
+	starvedFor ticks
+	vouchers   map[string]voucher
+	sessions   map[uint64]*session
+	parked     []parked
+	dated      datedEntries
 	// pendingHeir is handed the lead once the end of its log is known, as after resetProgress, and no reads are owed.
 	pendingHeir string
 	// lastChange is the index of the latest change of membership.
@@ -131,6 +133,9 @@ func (c *Core) tickReign() {
 	}
 	if c.outpaced() || c.disk.isStalled(c.now) {
 		c.Abdicate()
+	} else if heir := c.quickerHeir(); heir != "" {
+		c.logger.Warn("handing over: this leader is short of CPU", "own_delay", c.ownDelay.present, "heir", heir)
+		c.handOver(heir)
 	}
 	if c.reign != nil && c.reign.pendingHeir != "" {
 		c.handOver(c.reign.pendingHeir)

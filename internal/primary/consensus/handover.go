@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // heir is what a leader knows of a voter that may take over.
@@ -14,12 +15,15 @@ type heir struct {
 	isFarBehind bool
 	// slowness is that of its disk, which its election waits for.
 	slowness ticks
+	ownDelay time.Duration
 }
+
+func (h heir) delay() ticks { return h.slowness + ticks(h.ownDelay/TickInterval) }
 
 func (h heir) compare(other heir) int {
 	switch {
 	case h.isFarBehind == other.isFarBehind:
-		return cmp.Or(cmp.Compare(h.slowness, other.slowness), cmp.Compare(other.match, h.match))
+		return cmp.Or(cmp.Compare(h.delay(), other.delay()), cmp.Compare(other.match, h.match))
 	case h.isFarBehind:
 		return 1
 	}
@@ -36,7 +40,7 @@ func (c *Core) heirs() (heirs []heir) {
 		h := heir{name: name, match: matches[idOf(name)]}
 		h.isFarBehind = h.match < c.log.base.Index || c.log.bytesAfter(h.match) > c.log.bytesAfter(c.state.Commit)+maxMessageBytes
 		if pulse := c.survey.latest(name, c.now); pulse != nil {
-			h.slowness = pulse.Slowness
+			h.slowness, h.ownDelay = pulse.Slowness, pulse.OwnDelay
 		}
 		heirs = append(heirs, h)
 	}

@@ -69,6 +69,7 @@ type simNode struct {
 	slowSync time.Duration
 	// applied and saved are its milestones, if the scenario has slowDisks.
 	applied, saved Point
+	ownDelay       time.Duration
 	// unheardBy names a voter that gets none of this run's messages, by any way.
 	unheardBy string
 	// unflushed are writes that a planted bug has reported as durable too soon.
@@ -102,7 +103,7 @@ func (n *simNode) start() {
 		KeepNote: keepNote, Note: n.note, Reached: n.applied, Saved: n.saved,
 		Name: n.name, Peers: peers, Checkpoint: n.machine.Checkpoint, Log: n.disk.clone().log,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
-		Date: func([]byte) bool { return true },
+		Date: func([]byte) bool { return true }, OwnDelay: func() time.Duration { return n.ownDelay },
 	}, n)
 	if n.slowDisks {
 		n.checkStartAfterSlowDisk()

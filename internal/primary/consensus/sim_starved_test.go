@@ -43,3 +43,50 @@ func TestStarvedVotersElectALeaderAndKeepIt(t *testing.T) {
 		require.LessOrEqual(t, terms, uint64(2*losses), "%+v", c)
 	}
 }
+
+func TestTheLeadMovesOnlyToAVoterThatIsMuchLessStarved(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		leader, others, othersSync time.Duration
+		moves                      bool
+	}{
+		"only the leader is starved":  {leader: 80 * ms, others: ms, moves: true},
+		"all are starved":             {leader: 120 * ms, others: 60 * ms},
+		"the delay is too short":      {leader: 30 * ms},
+		"the others' disks cost more": {leader: 80 * ms, othersSync: 400 * ms},
+	} {
+		for seed := range uint64(4) {
+			w := electedWorld(seed, scenario{})
+			leader := w.leader()
+			term := leader.core.state.Term
+			for _, n := range w.others(leader) {
+				n.slowSync = c.othersSync
+			}
+			w.keepWriting()
+			w.run(2 * time.Second)
+			for _, n := range w.others(leader) {
+				n.ownDelay = c.others
+			}
+			leader.ownDelay = c.leader
+			w.run(500 * ms)
+			require.Equal(t, c.moves, w.leader() != leader, "%s, seed %d", name, seed)
+			w.run(20 * time.Second)
+			require.LessOrEqual(t, w.leader().core.state.Term, term+1, "%s, seed %d", name, seed)
+			require.Equal(t, c.moves, w.leader() != leader, "%s, seed %d", name, seed)
+		}
+	}
+}
+
+func TestALeadThatStarvesItsHolderGoesRoundSlowly(t *testing.T) {
+	w := electedWorld(0, scenario{})
+	before := w.leader().core.state.Term
+	for _, n := range w.nodes {
+		n.every(TickInterval, func() {
+			if n.ownDelay = 0; n.core.reign != nil {
+				n.ownDelay = 80 * time.Millisecond
+			}
+		})
+	}
+	w.run(time.Minute)
+	require.InDelta(t, 12, w.leader().core.state.Term-before, 4, "each voter returns after its probation")
+}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // Every voter times its link to every other, and tells them all what it found. So each can tell which voter would make
@@ -32,6 +33,8 @@ type Pulse struct {
 	Unable bool `cbor:",omitempty"`
 	// Slowness is how long the sender's latest writes of the log have taken, counting the one in progress.
 	Slowness ticks `cbor:",omitempty"`
+	// OwnDelay is the recent worst of Config.OwnDelay at the sender.
+	OwnDelay time.Duration `cbor:",omitempty"`
 }
 
 // Stamp names a Pulse. It comes back as an echo, which is bulky so that it waits as long as an entry would.
@@ -173,6 +176,7 @@ func (c *Core) tickSurvey() {
 	}
 	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.routes.chart[c.name], Intake: c.survey.takeIntake()}
 	pulse.Applied, pulse.Slowness = c.checkpoint.Applied.Index, c.disk.delay(c.now)
+	pulse.OwnDelay = c.ownDelay.worst
 	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.disk.hangs(pulseTicks, c.now)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)

@@ -205,13 +205,16 @@ func (v *realVoter) swapMachine(other image) {
 }
 
 func (v *realVoter) pause() {
-	if p := v.process; p != nil {
-		p.paused = true
+	if p := v.process; p != nil && !p.paused {
+		p.paused, p.pausedAt = true, v.w.now
 	}
 }
 
 func (v *realVoter) resume() {
 	if p := v.process; p != nil {
+		if p.paused {
+			p.ownDelay.Note(v.w.now, v.w.now-p.pausedAt)
+		}
 		p.program.resume()
 	}
 }

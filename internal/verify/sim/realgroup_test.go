@@ -138,6 +138,16 @@ func checkSlowDisks(t *testing.T, count int, slow ...int) {
 	}
 }
 
+func TestAStarvedLeaderGivesWay(t *testing.T) {
+	var slowest time.Duration
+	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+		g.w.starvation("", voters[0], 180*time.Millisecond).begin()
+		g.confirm(g.writeFor(2*time.Second, voters[1:]...)...)
+		slowest = g.slowestWrite(g.writeFor(10*time.Second, voters[1:]...))
+	})
+	require.Less(t, slowest, promptWrite)
+}
+
 // The Raft log and the store of one voter are each slow or not by chance, and that changes every few seconds.
 func TestSlowDisksOfAMinorityExcuseNothing(t *testing.T) {
 	for slow := range 3 {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -122,7 +123,9 @@ type voterProcess struct {
 	isStopping bool
 	// collections and unanswered count the passes and the writes that are under way.
 	collections, unanswered int
-	unwellAt                time.Duration
+	unwellAt, pausedAt      time.Duration
+	// ownDelay is told of each pause, since the voter's own timers still fire in one.
+	ownDelay owndelay.Meter
 }
 
 // start assembles a voter as package node does.
@@ -147,6 +150,7 @@ func (v *realVoter) start() {
 		Self:     status.Self{Name: v.name, Role: status.Primary, Peer: v.name + voterPort}, Credentials: p.credentials,
 		Store: p.store, Exchange: exchange, Format: chunktest.Format{}, Filler: filler, Logger: silent,
 		Dir: dataDir, FS: disktest.Over(disk), Milestones: places, Clock: v.clock, RaftLogBytes: w.Real.RaftLogBytes,
+		OwnDelay: &p.ownDelay,
 	}, p.server)
 	w.must(err, v.name, "start")
 	follower.Serve(p.server, p.store, exchange, p.group)
@@ -192,6 +196,7 @@ func (p *voterProcess) watchStore() {
 
 func (p *voterProcess) checkStatus() {
 	w, s := p.w, p.group.Status()
+	p.ownDelay.Note(w.now, 0)
 	switch {
 	case s.State == status.Stopped:
 		w.fail("%s has stopped: %v", p.name, s.Problems)
