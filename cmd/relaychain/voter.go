@@ -15,7 +15,7 @@ type voterCmd struct {
 	Replace voterReplaceCmd `cmd:"" help:"Give one primary's vote to another, once that has caught up."`
 	Remove  voterRemoveCmd  `cmd:"" help:"Take a primary out of the group."`
 	Lead    voterLeadCmd    `cmd:"" help:"Hand the lead over to a primary. No write fails."`
-	Vouch   voterVouchCmd   `cmd:"" help:"Let a group that waits for its followers after a reboot go on without them."`
+	Vouch   voterVouchCmd   `cmd:"" help:"Let a group that waits for other nodes after a reboot go on without them."`
 }
 
 func (*voterCmd) Help() string {
@@ -125,7 +125,7 @@ type voterVouchCmd struct{ remote }
 
 func (*voterVouchCmd) Help() string {
 	return `You vouch that the primaries' disks were not put back to an earlier state. If they were, confirmed writes are lost
-and their positions are used again: promote the most advanced node instead. Name a primary, and an account of its own
+and their positions are used again: promote the most advanced node instead. Name any primary, and an account of its own
 users file.
 
 Example:

@@ -55,6 +55,8 @@ type Settings struct {
 	Hold, MinHistory time.Duration
 	// MaxLogBytes caps the retained log, whatever Hold and MinHistory say. Zero means no cap.
 	MaxLogBytes int64
+	// TrustDisks is a standing Vouch, for a disk that shows no sign of a restore. See vouch.go.
+	TrustDisks bool
 }
 
 func namesOf(voters []Voter) []string {
@@ -247,7 +249,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	}
 	g.hearing = &hearing{
 		surroundings: around, rooms: g.rooms, seat: g.seat, milestones: g.milestones, routing: g.routing,
-		leadership: g.leadership,
+		leadership: g.leadership, opened: time.Now(),
 	}
 	return g
 }
@@ -283,6 +285,7 @@ func (g *Group) keepTime(ctx context.Context) {
 	for {
 		g.seat.tell(func(core *consensus.Core) {
 			core.Tick()
+			g.hearing.useStandingWord(core)
 			core.SetLacksHistory(g.history.lacksHistory())
 		})
 		g.routing.reroute()

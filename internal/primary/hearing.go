@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -38,6 +37,7 @@ type hearing struct {
 
 	// hasRun says that the voter's disk had seen an election when it started.
 	hasRun bool
+	opened time.Time
 	// vouched is the admin's word.
 	vouched atomic.Bool
 }
@@ -100,8 +100,11 @@ func (h *hearing) awaitsFollowers(timeIsUp bool) bool {
 		return false
 	case timeIsUp && (leads && missing == nil || h.rooms.HalfRemember(h.seat.standing().Voters())):
 		return false
+	case timeIsUp && h.hasStandingWord() && h.rooms.HalfAreOriginal(h.seat.standing().Voters()):
+		h.opts.Logger.Warn("going on without some followers' reports, since trust_disks is set", "missing", missing)
+		return false
 	case timeIsUp || h.seat.waiting.Load() != nil:
-		h.seat.waiting.Store(new(whyWaiting(missing)))
+		h.seat.waiting.Store(new(whyWaiting(missing, h.opts.Self.HTTP)))
 	}
 	return true
 }
@@ -116,39 +119,12 @@ func (l *leadership) missingWitnesses(t *term) []string {
 	return t.tracker.Unheard(t.roster)
 }
 
-func whyWaiting(missing []string) string {
+func whyWaiting(missing []string, http string) string {
 	const mostNamed = 10
 	whom := "its followers"
 	if len(missing) > 0 {
 		whom = "reports from " + strings.Join(missing[:min(len(missing), mostNamed)], ", ")
 	}
 	return fmt.Sprintf("the primaries' machines have restarted, and may have been put back to old disks, so the group "+
-		"waits for %s. If those cannot come and no disk was restored, run `relaychain voter vouch`", whom)
-}
-
-// Vouch ends the hearing, on an admin's word that the voters' disks have not gone back. It also ends this voter's own wait for
-// the other voters, unless its disk is known to be old.
-func (g *Group) Vouch(ctx context.Context) error {
-	if s := g.seat.standing(); s.Doubting && !s.Blank && !s.Old {
-		g.opts.Logger.Warn("an admin has vouched for this primary's disk")
-		g.seat.tell((*consensus.Core).TrustDisk)
-		if err := g.seat.checkCurrent(ctx); err != nil {
-			return fmt.Errorf("%s has your word; give it to each other primary that has restarted: %w", g.name, err)
-		}
-	}
-	if _, err := g.calls.vouch.ask(ctx, struct{}{}); err != nil {
-		return err
-	}
-	g.hearing.vouched.Store(true)
-	return g.seat.barrier(ctx)
-}
-
-func (h *hearing) takeVouch(ctx context.Context, _ struct{}) (struct{}, error) {
-	if err := h.seat.checkCurrent(ctx); err != nil {
-		return struct{}{}, err
-	}
-	if !h.seat.hasHeard() && !h.vouched.Swap(true) {
-		h.opts.Logger.Warn("an admin has vouched for the primaries' disks")
-	}
-	return struct{}{}, nil
+		"waits for %s. %s", whom, howToVouch(http))
 }

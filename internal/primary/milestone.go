@@ -102,7 +102,7 @@ func (k *milestoneKeeper) checkDiskAge(log consensus.Record) milestone.Milestone
 	if k.places.Memory == nil || hasOwnMemory || log.Sound && k.isFirstStart() {
 		k.remembers.Store(true)
 	} else {
-		k.seat.waiting.Store(new(whyWaiting(nil)))
+		k.seat.waiting.Store(new(whyWaiting(nil, k.opts.Self.HTTP)))
 	}
 	switch furthest := k.file.OrLater(k.memory.Milestone); {
 	case own == furthest.Group:

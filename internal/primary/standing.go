@@ -20,7 +20,8 @@ const (
 // standing is a voter's place in its group at one moment.
 type standing struct {
 	consensus.Status
-	name string
+	// name and http are the voter's own.
+	name, http string
 	// provenAt is when its latest successful read barrier began.
 	provenAt time.Time
 	// proven says that it has caught up lately and has not stopped, and current that it is also in touch with a leader.
@@ -37,7 +38,7 @@ func (v *seat) standing() standing {
 }
 
 func (v *seat) standingOf(status consensus.Status) standing {
-	s := standing{Status: status, name: v.name, provenAt: v.rounds.provenAt(), waiting: v.waiting.Load()}
+	s := standing{Status: status, name: v.name, http: v.opts.Self.HTTP, provenAt: v.rounds.provenAt(), waiting: v.waiting.Load()}
 	s.proven = time.Since(s.provenAt) < currentFor && v.refusal() == nil && v.life.Err() == nil
 	s.current = s.proven && s.Leader != ""
 	return s
@@ -102,9 +103,11 @@ func (s standing) whyNotCurrent() string {
 			"for a voter that has the rest. If there is none, promote the most advanced node"
 	case s.Doubting:
 		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or "+
-			"for %s. Take any that is no member out of `voters`. If those cannot come and no disk was restored, run "+
-			"`relaychain voter vouch` at this node. If most members are gone for good, promote the most advanced node", s.name,
-			strings.Join(s.Unheard, " and "))
+			"for %s. Take any that is no member out of `voters`. %s. If most members are gone for good, promote the most "+
+			"advanced node", s.name, strings.Join(s.Unheard, " and "), howToVouch(s.http))
+	case len(s.Unvouched) > 0:
+		return fmt.Sprintf("%s is not in touch with a majority of the voters, since after a restart %s must hear from all the "+
+			"others. %s", s.name, strings.Join(s.Unvouched, " and "), howToVouch(s.http))
 	case s.Leader == "":
 		return s.name + " is not in touch with a majority of the voters"
 	case s.Leader == s.name:

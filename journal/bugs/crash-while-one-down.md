@@ -17,7 +17,7 @@ entry of a term, which vouches for nobody, no longer voids the note of a leader 
 
 The note could list only eight such runs. Each run now first reads the witness's tally without being counted, and moves the note past the idle runs, so any number may be killed.
 
-It stays open after a reboot, and when the witness has restarted or is the one that is down.
+It stays open after a reboot, and when the witness has restarted or is the one that is down. An operator can [give the word in advance.](../trusting-disks.md)
 
 **Test.** `TestTwoVotersOfThreeGoOnAfterOneOfThemIsKilled` and the seeded `TestSimulationOfNotes` in `internal/primary/consensus`. The tally, the opening, the bounds and the shared witness were taken out in turn, and a
 scripted test failed each time. The three `TestANoteOutlasts` tests were seen to fail without the later mends. `TestAPrimaryIsKilledWhileTheThirdIsDown` in `test/operations` has the reboot as an expected failure, and

@@ -10,7 +10,7 @@
 **Cause.** A rebooted machine looks just like one that was put back from a snapshot, so [it waits for a
 witness](../a-milestone-in-memory.md).
 
-**Fix.** None. Without the wait, [old disks take writes at used positions](q4-old-disk-takes-writes.md), which is worse.
+**Fix.** None. Without the wait, [old disks take writes at used positions](q4-old-disk-takes-writes.md), which is worse. An operator can [give the word in advance.](../trusting-disks.md)
 
 **Test.** `TestRebootedVotersServeWhileTheirFollowersAreAway` in `internal/primary` is an expected failure.
 

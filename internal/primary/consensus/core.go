@@ -214,6 +214,8 @@ func (c *Core) receive(from string, m Message) {
 		c.claimNote(from, m.Tally, m.Answer)
 	case m.Answer != nil:
 		c.hear(from, m.Group, c.withNote(from, m.Tally, m.Answer))
+	case m.Trusted == c.run:
+		c.TrustDisk("an admin, at " + from)
 	case c.node == nil || m.Group != ours:
 	case m.Farewell != nil:
 		c.receiveFarewell(from, m.Farewell)
@@ -459,6 +461,8 @@ type Status struct {
 	Copying bool
 	// Unheard names those whose answers a doubting voter waits for.
 	Unheard []string
+	// Unvouched names the other voters that wait for answers and would take an admin's word, while there is no leader.
+	Unvouched []string
 	// Old is set while the voter's log is behind Config.Saved.
 	Old bool
 	// Cut lists the voters that have for some time been reached only by way of another. A link that is merely late is
@@ -480,6 +484,12 @@ func (c *Core) Status() Status {
 	}
 	if s.Doubting {
 		s.Unheard = c.unheard()
+	}
+	if s.Leader == "" {
+		s.Unvouched = slices.DeleteFunc(s.Voters(), func(name string) bool {
+			pulse := c.survey.latest(name, c.now)
+			return pulse == nil || !pulse.NeedsWord
+		})
 	}
 	return s
 }

@@ -26,6 +26,8 @@ type Message struct {
 	Glance bool `cbor:",omitempty"`
 	// Tally comes with each Answer and Pulse, and with the probes of a start.
 	Tally Tally `cbor:",omitzero"`
+	// Trusted names a run of the receiver for whose disk an admin has vouched.
+	Trusted uint64 `cbor:",omitempty"`
 	// Forgot tells a leader that the sender may not have what it once acknowledged.
 	Forgot bool `cbor:",omitempty"`
 	// Lacking tells a leader the index of an entry whose data the sender could not get from it.

@@ -153,12 +153,27 @@ func (c *Core) hear(from string, group Group, a *Answer) {
 	c.trust(a.Vouch.Term, a.Vouch)
 }
 
-// TrustDisk takes an admin's word that the voter's disk has not gone back, in place of the answers that it still waits for.
-func (c *Core) TrustDisk() {
-	if c.node == nil {
+// TrustDisk takes somebody's word that the voter's disk has not gone back, in place of the answers that it still waits for.
+// It is of no effect on a disk that is known to have.
+func (c *Core) TrustDisk(whose string) {
+	if c.needsWord() && !c.recovery.isVouched {
+		c.logger.Warn("going on without the other voters' answers, on the word that this primary's disk was not restored",
+			"word_of", whose, "unheard", c.unheard())
 		c.recovery.isVouched = true
 		c.weighAnswers()
 	}
+}
+
+// PassOnTrust gives an admin's word to the other voters. It names the runs that have asked, so it holds for no later one.
+func (c *Core) PassOnTrust() {
+	for _, name := range slices.Sorted(maps.Keys(c.notes.askers)) {
+		c.send(name, Message{Trusted: c.notes.askers[name].latest[0]})
+	}
+}
+
+// needsWord reports whether TrustDisk would end the voter's wait.
+func (c *Core) needsWord() bool {
+	return c.node == nil && c.state.Sound && !c.log.last().Before(c.recovery.saved)
 }
 
 func (c *Core) weighAnswers() {

@@ -31,6 +31,8 @@ type Pulse struct {
 	// Unable says that the sender could not help a new leader: it may not vote, or its disk is full, or has been busy with one
 	// write since the previous pulse.
 	Unable bool `cbor:",omitempty"`
+	// NeedsWord says that the sender takes no part for want of answers, and would if an admin vouched for its disk.
+	NeedsWord bool `cbor:",omitempty"`
 	// Slowness is how long the sender's latest writes of the log have taken, counting the one in progress.
 	Slowness ticks `cbor:",omitempty"`
 	// OwnDelay is the recent worst of Config.OwnDelay at the sender.
@@ -176,7 +178,7 @@ func (c *Core) tickSurvey() {
 	}
 	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.routes.chart[c.name], Intake: c.survey.takeIntake()}
 	pulse.Applied, pulse.Slowness = c.checkpoint.Applied.Index, c.disk.delay(c.now)
-	pulse.OwnDelay = c.ownDelay.worst
+	pulse.OwnDelay, pulse.NeedsWord = c.ownDelay.worst, c.needsWord()
 	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.disk.hangs(pulseTicks, c.now)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)
