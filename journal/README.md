@@ -68,6 +68,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-position-is-used-once](a-position-is-used-once.md): A position is used once
 - [rehearsing-a-promotion](rehearsing-a-promotion.md): rehearsing a promotion
 - [a-slow-leader](a-slow-leader.md): A slow leader, and a link that is cut
+- [confirming-at-the-majority](confirming-at-the-majority.md): why one voter's slow disk delays no small write, and what may then be ahead of its Raft log
 - [trusting-disks](trusting-disks.md): going on after a power cut that one voter does not survive, by a setting or one command
 - [dating-by-the-middle-clock](dating-by-the-middle-clock.md): who dates an entry, and old logs whose times are out of order
 - [writing-at-a-follower](writing-at-a-follower.md): a distant editor's transaction in two round trips, and what becomes of a lost answer

@@ -29,6 +29,19 @@ A narrow link must not be given a copy of what still waits in its queue. Raft re
 answer to a heartbeat, and each read asks for a heartbeat. So a repeated probe is empty, a proposal waits for its link's
 delay before it is sent again, and a link drops a queue that is 3 s old.
 
+## A leader that is short of CPU
+
+With 10 ms of a core in each 100, a leader kept the lead, and the p99 to the last replica was 0.5 to 1.0 s. A leader that hangs costs 0.09 s. Its echoes were late by less
+than the 200 ms that the rule for links allows, and a smaller slack would unseat leaders for their own load on narrow links.
+
+So it goes by the rule for all slow nodes. Each voter measures how late its goroutines wake, and publishes the recent worst in its pulses. A leader hands over once its own
+delay has exceeded twice an heir's for five ticks, by 40 ms or by what the heir's links or disk would cost. The worst fades by half in 4.4 s, which is the probation: if the lead itself
+starves its holder, it moves about 12 times a minute. No timer could go for this, since the others judge links, a disk that hangs, or one long job.
+
+On real processes, with 200 writes a second at the other voters for a minute, the p99 was then 127 ms (one run).
+
+A disk's delay is left out of the leader's own, since [no small write waits for it.](confirming-at-the-majority.md) Writes that clients send to the starved voter itself stay slow.
+
 ## Going round
 
 Moving the lead cannot help five voters in a ring, where none reaches all the others. A voter that reaches a majority

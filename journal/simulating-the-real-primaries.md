@@ -49,7 +49,7 @@ contradiction or a stale read.
 
 **A mutex that is held during a sync stops the clock,** if another goroutine waits for it. Counting such waits as idle would need a changed runtime, and the
 tests must also pass under plain `go test`. So three locks became `parallel.SlowLock`: two of the Raft log, and the store's `logStart`. Each of the two places was found by a hang.
-The first shows that a voter stops measuring its room, and pinging, while its Raft log syncs a new segment.
+The first showed that a voter stopped measuring its room, and pinging, while its Raft log synced a new segment. That lock is now held across no sync.
 
 **What it found,** in about 200 seeds:
 

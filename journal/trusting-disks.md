@@ -30,6 +30,12 @@ each names the command with its address, and passes the word on. The word names 
 
 ## Measured
 
-MEASURED3
+Real processes, 20 writes a second; all voters lose power, and the former leader stays down. One run each.
+
+| Voters that return | p99 to the last replica |
+|---|--:|
+| 2 of 3, without the setting | no write until the third is back |
+| 2 of 3 | 10.8 s |
+| 4 of 5 | 11.2 s |
 
 The tests are in `internal/primary/vouch_test.go`. Those of a copy need a filesystem with times of birth, and so does the rule.

@@ -1263,7 +1263,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | open | [A backlog of unsigned entries is sent again and again while the primaries are down](unsigned-backlog-is-sent-again-in-outage.md) |
 | 3 | fixed | [An upgraded replica below a late relay never takes an unsigned entry](unsigned-entry-stalls-late-replica.md) |
 | 3 | fixed | [If the leader dies just after `voter add` of a third voter, the other two elect nobody](voter-add-returns-before-others-count-it.md) |
-| 3 | open | [A voter with a very slow disk falls behind and refuses requests](voter-lags-in-storm-at-size.md) |
+| 3 | fixed | [A voter with a very slow disk falls behind and refuses requests](voter-lags-in-storm-at-size.md) |
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
 | 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
 

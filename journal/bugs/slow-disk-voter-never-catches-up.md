@@ -24,4 +24,4 @@ take 2.2 and 2.7 s, as without a window.
 
 **On real processes,** an independent, model-run test had 189 kB of writes a second, on a starved machine. With syncs of 1.3 s the voter
 answered after 5 to 15 s, and before the fix not in 42 s. With 0.7 s and a link of 1.15 to 1.3 times the writes, it keeps up in neither form,
-and now falls about twice as far behind. That is [still open.](voter-lags-in-storm-at-size.md)
+and now falls about twice as far behind. A voter [now acknowledges committed entries before its sync,](../confirming-at-the-majority.md) and the longer span is gone.

@@ -1,7 +1,7 @@
 # A voter with a very slow disk falls behind and refuses requests
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** `TestStorm` with 240 replicas and 40,000 branches, at 6290ba6a.
 
@@ -10,16 +10,15 @@ wrong. One schedule gave 61 and 13 violations of availability at 6290ba6a, 3 at 
 49fb151c had 1, a read that timed out at the same voter. Each run had 249 nodes on at most 26 cores, at load averages of up to 580.
 
 **Cause.** The storm's first fault of a disk moves that voter to a loop device for good. Its median read then takes 1.3 s instead of
-0.04 s, while the other voters' stay as they were. A voter applies only what is on its own disk, so the
+0.04 s, while the other voters' stay as they were. A voter applied only what was on its own disk, so the
 slowest reads pass the 5 s that one may wait. In the simulator, a voter whose syncs take over 2 s also falls ever further behind 400 kB
 of writes a second: it drops the entries that come meanwhile, and its window stays small. Without the window it keeps up, so that part
 is a regression. It was not shown that the storm meets that part.
 
-**Fix.** [Two](busy-voter-stalls-at-cut-link.md) [faults](slow-disk-voter-never-catches-up.md) of the window are mended, and the storm
-still fails.
+**Fix.** Mending [two](busy-voter-stalls-at-cut-link.md) [faults](slow-disk-voter-never-catches-up.md) of the window was not enough. A voter now
+[applies what a majority has,](../confirming-at-the-majority.md) and takes entries while its disk is slow. The storm with 240 replicas has not been run since.
 
-**Test.** An expected failure in `TestAVoterWithASlowDiskCatchesUpWithManyWrites`, in `internal/primary/consensus`, and one in
-`TestASlowDiskAtTheLeaderDelaysNoWrite`, in `internal/verify/sim`: with syncs of 0.5 s at the leader, the slowest write takes 1 s. The small storms of
-CI pass.
+**Test.** `TestAVoterWithASlowDiskCatchesUpWithManyWrites`, in `internal/primary/consensus`, and `TestASlowDiskAtTheLeaderDelaysNoWrite`, in
+`internal/verify/sim`. Each had an expected failure.
 
-**Cost.** Those of the two fixes.
+**Cost.** A voter keeps up to 256 MiB of entries that its disk lacks.

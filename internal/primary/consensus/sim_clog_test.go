@@ -184,6 +184,7 @@ func TestAVoterWithASlowDiskCatchesUpWithManyWrites(t *testing.T) {
 	const ms, wide, narrow = time.Millisecond, 100 << 20, 570 << 10
 	for seed := range uint64(2) {
 		require.True(t, readAfterBacklog(t, seed, 700*ms, narrow), "seed %d", seed)
+		require.True(t, readAfterBacklog(t, seed, 2500*ms, narrow), "seed %d", seed)
 		require.True(t, readAfterBacklog(t, seed, 1300*ms, wide), "seed %d", seed)
 		require.True(t, readAfterBacklog(t, seed, 1800*ms, wide), "seed %d", seed)
 		require.True(t, readAfterBacklog(t, seed, 2500*ms, wide), "seed %d", seed)
