@@ -147,8 +147,8 @@ var bugs = []struct {
 var (
 	unpinned = edit{"replication/follower/host.go", "h.f.pins.lowest(h.neededWithoutViews())",
 		"h.neededWithoutViews()"}
-	leavesHome  = edit{"replication/protocol/near.go", "if inUse && !f.isFar(u) &&", "if false && inUse && !f.isFar(u) &&"}
-	noCouriers  = edit{"replication/protocol/referral.go", "case f.isFar(u):", "case false && f.isFar(u):"}
+	leavesHome  = edit{"replication/protocol/near.go", "if inUse && !f.locality.isFar(u) &&", "if false && inUse && !f.locality.isFar(u) &&"}
+	noCouriers  = edit{"replication/protocol/siblings.go", "case s.isFar(u):", "case false && s.isFar(u):"}
 	attached    = edit{"replication/protocol/window.go", "if !w.open ||", "if true || !w.open ||"}
 	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
 		"nil, false"}

@@ -138,7 +138,22 @@ func (f *Follower) takeTurnAfterLoop(u *upstream) {
 
 // mayMeetAt reports whether the node should join its siblings at u. They share a courier only once all have come there.
 func (f *Follower) mayMeetAt(u *upstream) bool {
-	return f.isMeetingPlace(u) && f.isSound(u) && f.now >= u.avoided.Until()
+	return f.locality.isMeetingPlace(u, f.parent.upstream) && f.isSound(u) && f.now >= u.avoided.Until()
+}
+
+func (f *Follower) mayBeParent(u *upstream) bool {
+	switch {
+	case !u.listed() && !f.discovery.borrowing:
+		return false
+	case !f.locality.isFar(u):
+		return true
+	}
+	// Siblings must come to the same upstream, and not each to the one that answers it first.
+	isAwaited := func(other *upstream) bool {
+		return !u.listed() && !other.listed() && !other.heard() && other.failure.Kind == "" &&
+			f.now-other.found.usedAt < answerWithin && f.locality.compareDiscovered(other, u, f.parent.upstream) < 0
+	}
+	return !f.nearOneServes() && !slices.ContainsFunc(f.upstreams, isAwaited)
 }
 
 // bestRival returns the upstream that would be the parent if the present one were gone, or nil.
@@ -162,7 +177,7 @@ func (f *Follower) bestRival() (best *upstream) {
 // that one, which would then borrow for ever.
 func (f *Follower) comparePreference(a, b *upstream) int {
 	if !a.listed() || !b.listed() {
-		return cmp.Or(falseFirst(!a.listed(), !b.listed()), f.compareDiscovered(a, b))
+		return cmp.Or(falseFirst(!a.listed(), !b.listed()), f.locality.compareDiscovered(a, b, f.parent.upstream))
 	}
 	return cmp.Or(
 		falseFirst(f.isRelay() && a.offer.Route.Borrowed, f.isRelay() && b.offer.Route.Borrowed),
@@ -174,7 +189,7 @@ func (f *Follower) follow(u *upstream) {
 	if u == f.parent.upstream {
 		return
 	}
-	if u != nil && !f.isFar(u) && !f.isSound(u) {
+	if u != nil && !f.locality.isFar(u) && !f.isSound(u) {
 		f.blameRegionLink()
 	}
 	// A fork is known only for as long as its connection lasts.

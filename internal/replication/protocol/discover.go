@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"hash/fnv"
 	"slices"
 	"time"
 
@@ -41,9 +40,31 @@ type Distributor struct {
 	Role          status.Role
 }
 
+// appraiser says what a node's upstreams are worth to it.
+type appraiser interface {
+	useOf(u *upstream) use
+	isSound(u *upstream) bool
+	nearOneServes() bool
+	quickestDelay() time.Duration
+}
+
+// needs is the state of a node by which discovery goes.
+type needs struct {
+	now    time.Duration
+	parent *parent
+	feeds  *feeds
+	// wantedFeeds includes the parent.
+	wantedFeeds int
+	rules       *Rules
+	// mayDial is false without the setting, and for a node that has stopped for good.
+	mayDial            bool
+	isEmpty, hasProofs bool
+}
+
+// discovery decides to which distributors a node keeps links, besides those that it lists.
 type discovery struct {
-	// distributors is the latest list from the leader.
-	distributors []Distributor
+	*locality
+	appraiser appraiser
 	// listedSoundAt is when a listed upstream was last sound, and anySoundAt when any was.
 	listedSoundAt, anySoundAt time.Duration
 	// ledAt is when an upstream last had a way to a leader.
@@ -100,58 +121,37 @@ func (d *discovered) endTrial(now, strain time.Duration, isSound, byRelay bool) 
 	d.retry.Begin(now, pauses)
 }
 
-// Addresses lists the upstreams that the host should keep links to.
-func (f *Follower) Addresses() []string {
-	addresses := make([]string, len(f.upstreams))
-	for i, u := range f.upstreams {
-		addresses[i] = u.address
-	}
-	return addresses
-}
-
-func (f *Follower) mayBeParent(u *upstream) bool {
-	switch {
-	case !u.listed() && !f.discovery.borrowing:
-		return false
-	case !f.isFar(u):
-		return true
-	}
-	// Siblings must come to the same upstream, and not each to the one that answers it first.
-	isAwaited := func(other *upstream) bool {
-		return !u.listed() && !other.listed() && !other.heard() && other.failure.Kind == "" &&
-			f.now-other.found.usedAt < answerWithin && f.compareDiscovered(other, u) < 0
-	}
-	return !f.nearOneServes() && !slices.ContainsFunc(f.upstreams, isAwaited)
+func newDiscovery(now time.Duration, where *locality, by appraiser) discovery {
+	return discovery{locality: where, appraiser: by, listedSoundAt: now, anySoundAt: now, ledAt: now, known: map[string]*discovered{}}
 }
 
 // noteSoundness records which upstreams are sound, and whether the node must borrow.
-func (f *Follower) noteSoundness() {
-	state := &f.discovery
-	for _, u := range f.upstreams {
-		if u.routed(f.now) {
-			state.ledAt = f.now
+func (d *discovery) noteSoundness(now time.Duration, upstreams []*upstream) {
+	for _, u := range upstreams {
+		if u.routed(now) {
+			d.ledAt = now
 		}
 		switch {
-		case !f.isSound(u):
-			u.unsoundAt = f.now
+		case !d.appraiser.isSound(u):
+			u.unsoundAt = now
 		case u.listed():
-			state.listedSoundAt, state.anySoundAt = f.now, f.now
+			d.listedSoundAt, d.anySoundAt = now, now
 		default:
-			state.anySoundAt = f.now
+			d.anySoundAt = now
 			u.found.leastDelay = min(cmp.Or(u.found.leastDelay, u.delay()), u.delay())
 		}
 	}
-	state.borrowing = state.listedSoundAt < f.now && f.now-state.listedSoundAt >= f.patience()
+	d.borrowing = d.listedSoundAt < now && now-d.listedSoundAt >= borrowsAfter(now, upstreams)
 }
 
-// patience is how long the node goes without a sound listed upstream before it borrows. It is zero for an upstream that
+// borrowsAfter is how long the node goes without a sound listed upstream before it borrows. It is zero for an upstream that
 // has fallen silent, since noticing the silence has already taken time.
-func (f *Follower) patience() time.Duration {
+func borrowsAfter(now time.Duration, upstreams []*upstream) time.Duration {
 	patience := unlinkedAfter
-	for _, u := range f.upstreams {
+	for _, u := range upstreams {
 		switch {
 		case !u.listed() || !u.heard():
-		case f.now-u.heardAt < quietAfter:
+		case now-u.heardAt < quietAfter:
 			return troubledAfter
 		default:
 			patience = 0
@@ -160,148 +160,106 @@ func (f *Follower) patience() time.Duration {
 	return patience
 }
 
-// discover drops the unlisted upstreams whose trial has ended without their being used, and dials others.
-func (f *Follower) discover() {
-	standbys, wanted := &f.discovery.standbys, f.wantedFeeds()
-	if !f.isRelay() || !f.config.Settings.Discover || wanted == 1 || f.outlived != nil {
-		standbys.addresses = nil
-	} else if f.now-standbys.chosenAt >= TickInterval && f.parent.upstream != nil && f.position() != 0 && f.freshness.Settled != 0 {
-		standbys.choose(f.now, &f.discovery, f.quickestDelay())
-		f.dial(len(standbys.addresses), true, standbys.has)
+// review returns the upstreams without the unlisted ones whose trial has ended unused, and with those that are to be dialled.
+func (d *discovery) review(n needs, upstreams []*upstream) []*upstream {
+	if !d.isRelay || !n.mayDial || n.wantedFeeds == 1 {
+		d.standbys.addresses = nil
+	} else if n.now-d.standbys.chosenAt >= TickInterval && n.parent.upstream != nil && !n.isEmpty && n.hasProofs {
+		d.standbys.choose(n.now, d, d.appraiser.quickestDelay())
+		upstreams = d.dial(n, upstreams, len(d.standbys.addresses), true, d.standbys.has)
 	}
-	onTrial, listedSound, strain := 0, 0, f.parent.strain(f.now)
-	f.upstreams = slices.DeleteFunc(f.upstreams, func(u *upstream) bool {
+	upstreams, onTrial := d.endTrials(n, upstreams)
+	if !n.mayDial {
+		return upstreams
+	}
+	room, unsoundFor := maxOnTrial-onTrial, n.now-d.anySoundAt
+	switch {
+	case d.borrowing && unsoundFor > 0:
+		votersToo := d.isRelay || unsoundFor >= borrowsAfter(n.now, upstreams)+votersAfter
+		staysNear := d.appraiser.nearOneServes()
+		upstreams = d.dial(n, upstreams, room, votersToo, func(u *upstream) bool {
+			return !staysNear || u.shortestTrip == 0 || !d.isBeyondHome(u.shortestTrip)
+		})
+	case n.isEmpty: // it takes no feeds
+	case n.wantedFeeds > 1 && n.hasProofs && unsoundFor == 0 && (d.isRelay || d.soundAndListed(upstreams) < n.wantedFeeds):
+		tooFew, strain := 1+len(n.feeds.extra) < n.wantedFeeds && onTrial == 0, n.parent.strain(n.now)
+		upstreams = d.dial(n, upstreams, room, d.isRelay, func(u *upstream) bool {
+			was := u.found
+			return n.now >= was.retry.Until() || was.wasTriedUnderLoad(strain) ||
+				was.wasSound && tooFew && !d.isBeyondHome(was.shortestTrip)
+		})
+	}
+	if parent := n.parent.upstream; d.isBorrowedFromAfar(parent) {
+		upstreams = d.dial(n, upstreams, room, true, func(u *upstream) bool { return d.isMeetingPlace(u, parent) })
+	}
+	return upstreams
+}
+
+func (d *discovery) soundAndListed(upstreams []*upstream) (count int) {
+	for _, u := range upstreams {
+		if u.listed() && d.appraiser.isSound(u) {
+			count++
+		}
+	}
+	return count
+}
+
+// endTrials leaves the upstreams of the appraiser as they are, since that looks at them meanwhile.
+func (d *discovery) endTrials(n needs, upstreams []*upstream) (kept []*upstream, onTrial int) {
+	kept, parent := upstreams, n.parent.upstream
+	for _, u := range upstreams {
 		switch {
 		case u.listed():
-			if f.isSound(u) {
-				listedSound++
-			}
-		case u == f.parent.upstream || f.feeds.has(u) || standbys.has(u) || u.heard() && f.isMeetingPlace(u):
-			u.found.usedAt, u.found.wasSound, u.found.retry = f.now, false, backoff.Backoff{} // earlier trials no longer count
-		case f.now-u.found.usedAt < trialFor:
+		case u == parent || n.feeds.has(u) || d.standbys.has(u) || u.heard() && d.isMeetingPlace(u, parent):
+			u.found.usedAt, u.found.wasSound, u.found.retry = n.now, false, backoff.Backoff{} // earlier trials no longer count
+		case n.now-u.found.usedAt < trialFor:
 			onTrial++
 		default:
 			// A trial says nothing of an upstream that could not have been a feed, as while this node takes a snapshot.
-			u.found.endTrial(f.now, strain, f.isSound(u) && f.useOf(u) == forEverything, f.isRelay())
+			isSound := d.appraiser.isSound(u) && d.appraiser.useOf(u) == forEverything
+			u.found.endTrial(n.now, n.parent.strain(n.now), isSound, d.isRelay)
 			u.found.shortestTrip = u.shortestTrip
-			return true
+			kept = slices.DeleteFunc(slices.Clone(kept), func(other *upstream) bool { return other == u })
 		}
-		return false
-	})
-	if !f.config.Settings.Discover || f.outlived != nil {
-		return
 	}
-	unsoundFor := f.now - f.discovery.anySoundAt
-	switch {
-	case f.discovery.borrowing && unsoundFor > 0:
-		votersToo := f.isRelay() || unsoundFor >= f.patience()+votersAfter
-		staysNear := f.nearOneServes()
-		f.dial(maxOnTrial-onTrial, votersToo, func(u *upstream) bool {
-			return !staysNear || u.shortestTrip == 0 || !f.isBeyondHome(u.shortestTrip)
-		})
-	case f.position() == 0: // an empty node takes no feeds
-	case wanted > 1 && f.freshness.Settled != 0 && unsoundFor == 0 && (f.isRelay() || listedSound < wanted):
-		tooFew := 1+len(f.feeds.extra) < wanted && onTrial == 0
-		f.dial(maxOnTrial-onTrial, f.isRelay(), func(u *upstream) bool {
-			d := u.found
-			return f.now >= d.retry.Until() || d.wasTriedUnderLoad(strain) || d.wasSound && tooFew && !f.isBeyondHome(d.shortestTrip)
-		})
-	}
-	if f.borrowsFromAfar() {
-		f.dial(maxOnTrial-onTrial, true, f.isMeetingPlace)
-	}
-}
-
-func (f *Follower) borrowsFromAfar() bool {
-	p := f.parent.upstream
-	return p != nil && !p.listed() && f.isFar(p)
-}
-
-// isMeetingPlace reports whether the siblings prefer u to the far parent that this node has borrowed. It keeps in touch
-// with those, or else siblings that a fault had scattered would each keep their own parent, and their own copy.
-func (f *Follower) isMeetingPlace(u *upstream) bool {
-	return f.borrowsFromAfar() && f.compareDiscovered(u, f.parent.upstream) < 0
+	return kept, onTrial
 }
 
 // dial adds to the upstreams up to count of the distributors that are due for a trial. Those known to be near come
 // first.
-func (f *Follower) dial(count int, votersToo bool, due func(*upstream) bool) {
-	self := f.config.Self.Name
+func (d *discovery) dial(n needs, upstreams []*upstream, count int, votersToo bool, due func(*upstream) bool) []*upstream {
 	var candidates []*upstream
-	for _, distributor := range f.discovery.distributors {
-		d, isVoter := f.discovery.known[distributor.Address], distributor.Role == status.Primary
+	for _, distributor := range d.distributors {
+		found, isVoter := d.known[distributor.Address], distributor.Role == status.Primary
 		linked := func(u *upstream) bool { return u.name == distributor.Name || u.address == distributor.Address }
-		rests := d != nil && f.now-d.usedAt < trialFor+restFor && !slices.Contains(f.discovery.standbys.addresses, distributor.Address)
+		rests := found != nil && n.now-found.usedAt < trialFor+restFor && !slices.Contains(d.standbys.addresses, distributor.Address)
 		if count <= 0 || isVoter && !votersToo || rests ||
-			distributor.Name == self || f.rules.Forgets(distributor.Name) || slices.ContainsFunc(f.upstreams, linked) {
+			distributor.Name == d.self || n.rules.Forgets(distributor.Name) || slices.ContainsFunc(upstreams, linked) {
 			continue
 		}
-		if d == nil {
-			d = &discovered{isVoter: isVoter}
+		if found == nil {
+			found = &discovered{isVoter: isVoter}
 		}
 		u := &upstream{
-			address: distributor.Address, name: distributor.Name, downAt: f.now, found: d, shortestTrip: d.shortestTrip,
+			address: distributor.Address, name: distributor.Name, downAt: n.now, found: found, shortestTrip: found.shortestTrip,
 		}
 		if due(u) {
 			candidates = append(candidates, u)
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *upstream) int {
-		if f.isFar(a) && f.isFar(b) {
-			return f.compareFar(a, b)
+		if d.isFar(a) && d.isFar(b) {
+			return d.compareFar(a, b)
 		}
 		return cmp.Or(
-			f.compareRoles(a, b),
+			d.compareRoles(a, b),
 			cmp.Compare(cmp.Or(a.shortestTrip, unmeasured), cmp.Or(b.shortestTrip, unmeasured)),
-			compareLots(f.config.Self.Name, a, b),
+			compareLots(d.self, a, b),
 		)
 	})
 	for _, u := range candidates[:min(len(candidates), max(count, 0))] {
-		u.found.usedAt, f.discovery.known[u.address] = f.now, u.found
-		f.upstreams = append(f.upstreams, u)
+		u.found.usedAt, d.known[u.address] = n.now, u.found
+		upstreams = append(upstreams, u)
 	}
-}
-
-// compareDiscovered orders two distributors that the node does not list. Chunks and proofs come from the parent, so
-// nearness counts most. Of the near ones, those that get changes first are better.
-func (f *Follower) compareDiscovered(a, b *upstream) int {
-	if a.listed() || b.listed() {
-		return 0
-	}
-	if f.isFar(a) && f.isFar(b) {
-		return f.compareFar(a, b)
-	}
-	return cmp.Or(
-		f.compareRoles(a, b),
-		falseFirst(f.isFar(a), f.isFar(b)),
-		falseFirst(!closeTo(a.roundTrip(), b.roundTrip()), !closeTo(b.roundTrip(), a.roundTrip())),
-		falseFirst(!closeTo(a.delay(), b.delay()), !closeTo(b.delay(), a.delay())),
-		falseFirst(a != f.parent.upstream, b != f.parent.upstream),
-		compareLots(f.config.Self.Name, a, b),
-	)
-}
-
-// compareFar gives all siblings the same order, so it heeds only a difference that no queue on the link would cause.
-func (f *Follower) compareFar(a, b *upstream) int {
-	isFurther := func(u, than *upstream) bool { return than.shortestTrip > 0 && u.shortestTrip > 2*than.shortestTrip }
-	return cmp.Or(f.compareRoles(a, b), falseFirst(isFurther(a, b), isFurther(b, a)), compareLots(f.homeName(), a, b))
-}
-
-// compareRoles has a replica prefer any relay to a voter, so that the voters' load does not grow with the replicas.
-func (f *Follower) compareRoles(a, b *upstream) int {
-	return falseFirst(!f.isRelay() && a.found.isVoter, !f.isRelay() && b.found.isVoter)
-}
-
-// compareLots orders equally good distributors differently for each drawer, so that the followers spread out.
-func compareLots(drawer string, a, b *upstream) int {
-	return cmp.Compare(lot(drawer, a.name), lot(drawer, b.name))
-}
-
-func lot(drawer, distributor string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(drawer + "\x00" + distributor))
-	// FNV leaves the last byte in the low bits, so they are mixed upwards.
-	const golden = 0x9e3779b97f4a7c15
-	sum := hash.Sum64() * golden
-	return (sum ^ sum>>32) * golden
+	return upstreams
 }

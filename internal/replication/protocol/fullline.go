@@ -87,13 +87,13 @@ func (f *Follower) bearsWith(rival *upstream) bool {
 	switch {
 	case p.failedJob:
 		return false
-	case f.howShared(p.upstream) == sharedFar && !f.isSound(rival) && rival.offer.Head.Position < f.position():
+	case f.siblings.howShared(f.now, p.upstream, p.upstream) == sharedFar && !f.isSound(rival) && rival.offer.Head.Position < f.position():
 		return true // it has nothing to give, and one courier is not what keeps it behind
 	case f.now >= f.crowding.until || p.offer.Route.Lagging || f.holdsUp(p.upstream):
 		return false
 	case rival.shortestTrip < localTrip && f.isSound(rival) && rival.measured != 0:
 		return false
-	case f.isFar(p.upstream) && f.howShared(p.upstream) != sharedFar:
+	case f.locality.isFar(p.upstream) && f.siblings.howShared(f.now, p.upstream, p.upstream) != sharedFar:
 		return false // its own copy may be what crowds the line
 	}
 	return f.now-max(p.since, f.crowding.since) < f.config.Settings.MaxStaleness

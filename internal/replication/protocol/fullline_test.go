@@ -48,7 +48,7 @@ func TestACourierHasTimeForTheQueueOnTheRegionsLink(t *testing.T) {
 		for far.hasCourier() {
 			f.now += TickInterval
 			far.heardAt = f.now
-			f.watchCourier()
+			f.siblings.leavesCourier(&f.parent, headway{now: f.now, advancedAt: f.advancedAt, maxStaleness: f.config.Settings.MaxStaleness})
 		}
 		assert.Equal(t, patience, f.now-began)
 	}

@@ -1,9 +1,7 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 )
@@ -20,36 +18,6 @@ import (
 // stalledAfter is how long an upstream that lags may get no new entry before it has stopped making progress.
 const stalledAfter = 3 * HeartbeatInterval
 
-// home returns the first listed upstream, or nil.
-func (f *Follower) home() *upstream {
-	if len(f.config.Settings.Upstreams) == 0 {
-		return nil
-	}
-	return f.upstreams[0]
-}
-
-// homeName is the same for all siblings, even if some have never reached their home.
-func (f *Follower) homeName() string {
-	home := f.home()
-	if home == nil {
-		return ""
-	}
-	for _, distributor := range f.discovery.distributors {
-		if distributor.Address == home.address {
-			return cmp.Or(home.name, distributor.Name)
-		}
-	}
-	return cmp.Or(home.name, home.address)
-}
-
-// isFar reports whether u may be in another region. A link that has not been measured counts as far.
-func (f *Follower) isFar(u *upstream) bool { return u != f.home() && f.isBeyondHome(u.shortestTrip) }
-
-func (f *Follower) isBeyondHome(roundTrip time.Duration) bool {
-	home := f.home()
-	return !f.isRelay() && home != nil && !closeTo(cmp.Or(roundTrip, unmeasured), home.shortestTrip)
-}
-
 // nearOneServes reports whether the node has a near upstream that makes progress, however late. The narrow place is then
 // likely to be the region's link, and to take from afar would only slow that upstream further.
 //
@@ -62,7 +30,7 @@ func (f *Follower) nearOneServes() bool {
 	}
 	for _, u := range f.upstreams {
 		inUse := u.listed() || u == f.parent.upstream
-		if inUse && !f.isFar(u) && f.makesProgress(u) {
+		if inUse && !f.locality.isFar(u) && f.makesProgress(u) {
 			return true
 		}
 	}
@@ -72,7 +40,7 @@ func (f *Follower) nearOneServes() bool {
 // blameRegionLink keeps the node at home for a while, if the parent that it is leaving for being slow is far. One that says
 // that it has no route, as during an election, shows nothing about the link.
 func (f *Follower) blameRegionLink() {
-	if u := f.parent.upstream; u != nil && f.isFar(u) && len(u.offer.Route.Path) > 0 && f.now >= f.farWasSlow.Until() {
+	if u := f.parent.upstream; u != nil && f.locality.isFar(u) && len(u.offer.Route.Path) > 0 && f.now >= f.farWasSlow.Until() {
 		f.farWasSlow.Begin(f.now, backoff.Range{Shortest: f.config.Settings.MaxStaleness / 2, Longest: longestAvoided})
 	}
 }
@@ -81,9 +49,9 @@ func (f *Follower) blameRegionLink() {
 // of the way that the node has made since it fell behind. The two then share the narrow link.
 func (f *Follower) leftInVain() bool {
 	halfWay := f.parent.from + (f.position()-f.parent.from)/2
-	return f.isFar(f.parent.upstream) && f.now-f.parent.since >= trialFor && f.lag() >= behindAfter &&
+	return f.locality.isFar(f.parent.upstream) && f.now-f.parent.since >= trialFor && f.lag() >= behindAfter &&
 		slices.ContainsFunc(f.upstreams, func(u *upstream) bool {
-			return u.listed() && !f.isFar(u) && f.makesProgress(u) && u.offer.Head.Position >= halfWay
+			return u.listed() && !f.locality.isFar(u) && f.makesProgress(u) && u.offer.Head.Position >= halfWay
 		})
 }
 
@@ -111,8 +79,8 @@ func (f *Follower) Entrance() string {
 		return courier.Address
 	}
 	p := f.parent.upstream
-	isNearToo := func(u *upstream) bool { return u != p && !f.isFar(u) && f.useOf(u) != useless }
-	if p == nil || f.isRelay() || f.isFar(p) || slices.ContainsFunc(f.upstreams, isNearToo) {
+	isNearToo := func(u *upstream) bool { return u != p && !f.locality.isFar(u) && f.useOf(u) != useless }
+	if p == nil || f.isRelay() || f.locality.isFar(p) || slices.ContainsFunc(f.upstreams, isNearToo) {
 		return ""
 	}
 	return p.address

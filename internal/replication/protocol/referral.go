@@ -4,10 +4,9 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// This file has the side of a replica that takes from a courier. See couriers.go, and courierjudge.go for when it leaves one.
+// This file has the side of a replica that takes from a courier. See couriers.go, and siblings.go for when it does.
 
 // Pickup is what the host should take from a courier: the records of an upstream that follow a position.
 type Pickup struct {
@@ -41,23 +40,16 @@ func (f *Follower) Pickup(address string) (p Pickup, ok bool) {
 // siblings.
 func (f *Follower) Courier() (courier Referral, isSelf bool) {
 	u := f.parent.upstream
-	if u == nil || u.subscription.shared != sharedFar || f.awaitsCourier() {
+	if u == nil || u.subscription.shared != sharedFar || f.mayCopy() && f.siblings.awaitsCourier(f.now, u) {
 		return courier, false
 	}
 	return u.pickup.Referral, u.pickup.Address == ""
 }
 
-// awaitsCourier reports whether a far parent has yet to say who the courier is. The node asks nobody for chunks
-// meanwhile, since all its siblings would do the same.
-func (f *Follower) awaitsCourier() bool {
-	u := f.parent.upstream
-	return u != nil && f.howShared(u) == sharedFar && f.mayCopy() && u.pickup.Address == "" && !u.carries
-}
-
 // CourierReached says that the courier of a link has answered.
 func (f *Follower) CourierReached(address string, p Pickup) {
 	if u := f.upstream(address); u != nil && u.pickup.Pickup == p {
-		u.pickup.reached, f.couriers.unreached = true, 0
+		u.pickup.reached, f.siblings.judge.unreached = true, 0
 	}
 }
 
@@ -65,7 +57,7 @@ func (f *Follower) CourierReached(address string, p Pickup) {
 func (f *Follower) CourierFailed(now time.Duration, address string, p Pickup) {
 	if u := f.upstream(address); u != nil && u.pickup.Pickup == p && u.hasCourier() {
 		defer f.step(now)()
-		f.couriers.refuse(now, u, false)
+		f.siblings.judge.refuse(now, u, false)
 		f.sendSubscription(u, u.subscription.wants)
 	}
 }
@@ -74,37 +66,6 @@ func (f *Follower) CourierFailed(now time.Duration, address string, p Pickup) {
 // the upstream has answered, but is not judged.
 func (u *upstream) hasCourier() bool {
 	return u.pickup.Address != "" && u.pickup.subscription == u.subscription.number
-}
-
-// shared says how a replica shares a subscription with its siblings.
-type shared int
-
-const (
-	unshared shared = iota
-	sharedNear
-	sharedFar
-)
-
-func (f *Follower) howShared(u *upstream) shared {
-	isNear := 0 < u.shortestTrip && u.shortestTrip < localTrip && !u.onOwnHost
-	switch {
-	case !f.config.Settings.Discover || f.now < f.couriers.alone.Until():
-	case f.isFar(u):
-		return sharedFar
-	case isNear && u == f.parent.upstream && f.config.SiblingAddress != "":
-		return sharedNear
-	}
-	return unshared
-}
-
-// sharing describes the node to an upstream, for a shared subscription.
-func (f *Follower) sharing(u *upstream) *Sharing {
-	var self status.Node
-	f.host.Describe(&self)
-	return &Sharing{
-		Home: f.homeName(), Address: f.config.SiblingAddress, Refuses: u.refused, Near: u.subscription.shared == sharedNear,
-		Lacking: self.Partial || f.freshness.refill.wholeAt == 0,
-	}
 }
 
 // takeReferral follows the offer that answers the present subscription. It reports whether the node must subscribe again.
@@ -123,20 +84,4 @@ func (u *upstream) takeReferral(now time.Duration, position reflog.Position) (re
 		}}
 	}
 	return false
-}
-
-// watchCourier leaves the parent's courier if that brings nothing, or brings it too slowly. The courier of an extra feed
-// cannot be judged, since it leaves entries out.
-func (f *Follower) watchCourier() {
-	u := f.parent.upstream
-	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
-		return
-	}
-	at := headway{now: f.now, advancedAt: f.advancedAt, received: f.Received(), maxStaleness: f.config.Settings.MaxStaleness}
-	if u.subscription.shared == sharedNear && u.waited(f.now, at.received) > 0 {
-		f.parent.relievedAt = f.now
-	}
-	if f.couriers.dismisses(u, at) {
-		f.sendSubscription(u, u.subscription.wants)
-	}
 }

@@ -34,12 +34,12 @@ func TestNoSlowCourierIsBorneUntilTheNodeIsStale(t *testing.T) {
 				now := f.now + TickInterval
 				u.heardAt, f.admittedAt = now, now-c.applying
 				f.Applied(now) // it brings something, but never catches up
-				f.watchCourier()
+				f.siblings.leavesCourier(&f.parent, headway{now: now, advancedAt: now, maxStaleness: maxStaleness})
 			}
 			seconds = append(seconds, (f.now - began).Seconds())
 		}
 		assert.Equal(t, c.seconds, seconds, name)
-		assert.Equal(t, c.alone, f.couriers.alone.Until() > 0, name)
+		assert.Equal(t, c.alone, f.siblings.judge.alone.Until() > 0, name)
 	}
 }
 

@@ -111,7 +111,7 @@ func (f *Follower) leadingToVoters(pool []*upstream) []*upstream {
 // isOwnVoter reports whether u is the voter that this relay gets when the relays are dealt out to the voters in turn.
 // Every node has the same list, so the short cuts spread evenly.
 func (f *Follower) isOwnVoter(u *upstream) bool {
-	all := f.discovery.distributors
+	all := f.locality.distributors
 	voters := slices.IndexFunc(all, func(d Distributor) bool { return d.Role != status.Primary })
 	self := slices.IndexFunc(all, func(d Distributor) bool { return d.Name == f.config.Self.Name })
 	return voters > 0 && self >= voters && all[self%voters].Name == u.name

@@ -54,7 +54,7 @@ func (f *Follower) parentIsBusy() bool { return f.parent.upstream != nil && f.no
 // on a full line count too, unless the parent is far: a replica that stayed for those would starve its relay for ever.
 func (f *Follower) parentHasBacklog() bool {
 	p := f.parent
-	if p.shipping && !f.isFar(p.upstream) {
+	if p.shipping && !f.locality.isFar(p.upstream) {
 		return true
 	}
 	return f.parentIsBusy() && (p.unread > longMessage || p.offer.Head.Position > f.position() ||
@@ -107,7 +107,7 @@ func (f *Follower) isLetDown() bool {
 		return false // it is the courier that is late
 	case f.parent.relievedAt != 0 && f.now-f.parent.relievedAt < busyFor:
 		return false
-	case f.isFar(f.parent.upstream):
+	case f.locality.isFar(f.parent.upstream):
 		overdue = lateAfter // siblings that left it one by one would each need a copy
 	}
 	// A parent that is to give a snapshot sends no entries, even during the pause between two tries.
