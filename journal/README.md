@@ -36,6 +36,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [entries-go-first](entries-go-first.md): detaching bundles from a full link, and the brake on writers
 - [one-protocol-version](one-protocol-version.md): why nodes of two versions refuse each other, and what that saved
 - [datagrams-under-the-connections](datagrams-under-the-connections.md): why far links carry a whole stream as datagrams with repair packets
+- [one-rule-for-slow-nodes](one-rule-for-slow-nodes.md): a node measures its own delay, and is left if that exceeds the detour
 - [a-stall-is-not-a-slow-link](a-stall-is-not-a-slow-link.md): the gauge of a link's capacity, fairness to TCP, and the cost of a packet
 - [a-patch-of-the-tree](a-patch-of-the-tree.md): sending only the entries that leave and enter each node
 - [one-link-for-every-size](one-link-for-every-size.md): shipments against one stream, and the third design that won

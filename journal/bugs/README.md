@@ -1150,6 +1150,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
 | 3 | fixed | [A big commit is refused while a quiet leader's disk stalls](failing-disk-delays-big-commit.md) |
 | 3 | fixed | [A push fails if a table has a check, and a virtual column whose formula fails](failing-formula-refuses-push.md) |
+| 3 | open | [A link that was often too narrow is avoided for up to a minute after its cure](narrow-link-is-avoided-after-its-cure.md) |
 | 3 | open | [Replicas whose first upstream is in another region take a copy each across that link](far-home-multiplies-the-copies.md) |
 | 3 | fixed | [After each start, the first search of an index under a Unicode collation reads all of it](first-search-reads-whole-index.md) |
 | 3 | fixed | [After an upgrade, the dumps of tables with some float formulas do not load](float-formula-no-longer-loads.md) |

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -54,6 +56,8 @@ type Options struct {
 	Describe func(*status.Node)
 	// Clock is the machine's uptime. It is nil except in the simulator.
 	Clock func() time.Duration
+	// ForCPU has how long the node waits for a CPU. It is nil except in the simulator, and the follower then measures that.
+	ForCPU *owndelay.Meter
 }
 
 // Follower is a relay or a replica. Its core, a protocol.Follower, makes the decisions, and the Follower supplies the
@@ -67,6 +71,8 @@ type Follower struct {
 	// pins has the positions that open views need from upstream, and fillPins those that the filling of a gap needs.
 	pins, fillPins pins
 	warmer         *warmer
+	forCPU         *owndelay.Meter
+	toil           toil
 	// localReads counts the read-through views that found all their chunks on this node, and remoteReads the others.
 	// remoteChunks counts the chunks that the others fetched.
 	localReads, remoteReads, remoteChunks atomic.Uint64
@@ -130,7 +136,7 @@ func NewFollower(opts Options) *Follower {
 	}
 	f := &Follower{
 		opts: opts, store: opts.Store, links: map[string]*link{}, announced: map[uint64]*transfer.Shipment{},
-		passing:  map[lateJoinKey]*lateJoin{},
+		passing: map[lateJoinKey]*lateJoin{}, forCPU: cmp.Or(opts.ForCPU, &owndelay.Meter{}),
 		transfer: opts.Exchange, warmer: newWarmer(), turn: make(chan struct{}, 1),
 		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -160,6 +166,9 @@ func (f *Follower) Run(ctx context.Context) error {
 		f.spawn(f.reclaim)
 		f.spawn(f.saveDistributors)
 		f.spawn(f.keepWarm)
+		if opts := f.opts; opts.ForCPU == nil {
+			f.spawn(func(ctx context.Context) { watchScheduler(ctx, f.forCPU, opts) })
+		}
 	})
 	for ctx.Err() == nil && running.Err() == nil {
 		select {

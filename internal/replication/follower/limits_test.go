@@ -110,6 +110,7 @@ func (emptyHost) HangUp(string)                                {}
 func (emptyHost) CallOff(protocol.JobKind)                     {}
 func (emptyHost) IsShipping(string) bool                       { return false }
 func (emptyHost) Start(protocol.Job)                           {}
+func (emptyHost) Waits(time.Duration) protocol.Waits           { return protocol.Waits{} }
 func (emptyHost) Describe(*status.Node)                        {}
 func (emptyHost) Needed() reflog.Position                      { return 0 }
 func (emptyHost) IsArchive() bool                              { return false }

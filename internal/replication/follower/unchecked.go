@@ -54,7 +54,9 @@ func (u *unchecked) flush(ctx context.Context, f *Follower) error {
 				return err
 			}
 		}
+		f.toil.add(f.opts.Clock(), 1)
 		err := f.receive(ctx, u.arrivals[0])
+		f.toil.add(f.opts.Clock(), -1)
 		if errors.Is(err, errFailedInquiry) {
 			if u.bytes <= u.room {
 				paused := make(chan struct{})

@@ -34,6 +34,7 @@ func (*idleHost) Describe(*status.Node)                      {}
 func (*idleHost) Needed() reflog.Position                    { return 0 }
 func (h *idleHost) IsArchive() bool                          { return h.isArchive }
 func (*idleHost) Stored() reflog.Position                    { return 0 }
+func (*idleHost) Waits(time.Duration) Waits                  { return Waits{} }
 func (*idleHost) Copied() uint64                             { return 0 }
 
 func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {

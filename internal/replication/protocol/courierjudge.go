@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -37,9 +38,9 @@ type courierJudge struct {
 
 // headway is how a replica is getting on.
 type headway struct {
-	now, advancedAt time.Duration
-	received        reflog.Position
-	maxStaleness    time.Duration
+	now, advancedAt, ownDelay time.Duration
+	received                  reflog.Position
+	maxStaleness              time.Duration
 }
 
 // dismisses refuses the courier of u if that has used up its patience, and reports whether it has.
@@ -50,17 +51,18 @@ func (j *courierJudge) dismisses(u *upstream, at headway) bool {
 	p, isNear := &u.pickup, u.subscription.shared == sharedNear
 	waited, hasMore := min(u.waited(at.now, at.received), at.now-p.since), u.offer.CourierHas > at.received
 	if waited == 0 {
-		p.applying, p.queue, p.levelAt = 0, 0, at.now
+		p.queue = 0
 	}
 	if queue := u.queue(); queue >= crowdedAfter && !hasMore {
 		p.queue = max(p.queue, queue)
 	}
-	forNothing, forLittle := j.farPatiences(p, at)
+	isOwnFault := at.ownDelay > max(owndelay.LeastDetour, waited/4)
+	forNothing, forLittle := j.farPatiences(p, at, isOwnFault)
 	if isNear {
 		forNothing, forLittle = j.nearPatiences(p, at)
 	}
 	// A near courier is left within moments, and so short a delay is no sign that the way from it is too narrow.
-	withholds := hasMore && !p.keepsBusy(at.now) && (!isNear || p.reached && waited >= courierPatience)
+	withholds := hasMore && !isOwnFault && (!isNear || p.reached && waited >= courierPatience)
 	forDelay := p.reached
 	switch stalled := min(waited, at.now-at.advancedAt) >= forNothing; {
 	case !stalled && waited < forLittle:
@@ -84,10 +86,10 @@ func (j *courierJudge) dismisses(u *upstream, at headway) bool {
 }
 
 // farPatiences says how long a courier may bring nothing, and how far behind it may keep the node.
-func (j *courierJudge) farPatiences(p *pickup, at headway) (forNothing, forLittle time.Duration) {
+func (j *courierJudge) farPatiences(p *pickup, at headway, isOwnFault bool) (forNothing, forLittle time.Duration) {
 	brief := max(courierPatience, at.maxStaleness/6)
 	forLittle = doubled(min(slowPatience, brief, at.maxStaleness/3), j.behind/slowPerDoubling)
-	if p.keepsBusy(at.now) {
+	if isOwnFault {
 		forLittle = max(forLittle, at.maxStaleness/3)
 	}
 	inQueue := min(queuesPerRecord*p.queue, at.maxStaleness/3)
@@ -107,9 +109,6 @@ func (j *courierJudge) nearPatiences(p *pickup, at headway) (forNothing, forLitt
 func doubled(patience time.Duration, times uint) time.Duration {
 	return patience << min(times, maxCourierDoublings)
 }
-
-// keepsBusy reports whether the node may itself be too slow for what its courier brings.
-func (p *pickup) keepsBusy(now time.Duration) bool { return p.applying > (now-p.levelAt)/4 }
 
 // refuse ends the pickup of u. The next subscription tells the upstream.
 func (j *courierJudge) refuse(now time.Duration, u *upstream, forDelay bool) {

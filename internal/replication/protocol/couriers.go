@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -94,8 +95,12 @@ type courier struct {
 	from, sent, has reflog.Position
 	since, heardAt  time.Duration
 	retired         bool
-	// takers counts the siblings that are referred to it.
-	takers int
+	// takers counts the siblings that are referred to it, and critics those of them that would do better in its place.
+	takers, critics int
+	// ownDelay is the one that it has last reported.
+	ownDelay  time.Duration
+	suspicion suspicion
+	probation probation
 }
 
 // byPrecedence puts first the courier that most siblings are content with. One that they have all left then takes from
@@ -122,6 +127,9 @@ type seat struct {
 	// At most one is set: own while the replica is a courier, and referredTo while it takes from one.
 	own, referredTo *courier
 	refused         map[string]refusal
+	// ownDelay is the one that the replica has last reported. isCritic says that it counts among those of referredTo.
+	ownDelay time.Duration
+	isCritic bool
 }
 
 // take begins a new subscription, which is not shared if sharing is nil.
@@ -136,7 +144,9 @@ func (s *seat) take(now time.Duration, sharing *Sharing) {
 		s.refused = map[string]refusal{}
 	}
 	if last != nil && last.address == sharing.Refuses.Address {
+		s.mu.Lock()
 		s.noteRefused(now, last.address)
+		s.mu.Unlock()
 	}
 	lasts := refusalLasts
 	if !sharing.Refuses.ForDelay {
@@ -149,9 +159,8 @@ func (s *seat) take(now time.Duration, sharing *Sharing) {
 	}
 }
 
+// noteRefused is called under the lock.
 func (c *Couriers) noteRefused(now time.Duration, address string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	maps.DeleteFunc(c.refusedAt, func(_ string, at time.Duration) bool { return now-at >= refusalLasts })
 	c.refusedAt[address] = now
 }
@@ -183,6 +192,7 @@ func (s *seat) leave() {
 		defer s.mu.Unlock()
 		s.retire()
 		if s.referredTo != nil {
+			s.criticise(false)
 			s.referredTo.takers--
 		}
 		s.sharing, s.referredTo = Sharing{}, nil
@@ -203,11 +213,15 @@ func (s *seat) retire() {
 
 // update may refer the replica to a courier, or make it one. It reports whether the replica's records need signatures.
 func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.Position) (carries bool) {
-	if !s.isShared() || s.referredTo != nil || wants == NoEntries {
+	if !s.isShared() || wants == NoEntries {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.referredTo != nil {
+		s.judgeCourier(now)
+		return false
+	}
 	if s.own != nil {
 		s.own.sent, s.own.heardAt = cursor, heardAt
 	}
@@ -227,7 +241,7 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.P
 	} else if s.own == nil && s.sharing.Address != "" {
 		s.own = &courier{
 			address: s.sharing.Address, wants: wants, lacking: s.sharing.Lacking, suspect: s.isSuspect(now),
-			from: cursor, sent: cursor, since: now, heardAt: heardAt,
+			from: cursor, sent: cursor, since: now, heardAt: heardAt, ownDelay: s.ownDelay,
 		}
 		s.families[s.family()] = append(s.families[s.family()], s.own)
 	}
@@ -257,15 +271,43 @@ func (s *seat) farCourier(now time.Duration, wants Entries, cursor reflog.Positi
 
 func (s *seat) mayUse(now time.Duration, c *courier) bool {
 	_, refused := s.refused[c.address]
-	return !refused && now-c.heardAt < courierSilence
+	// One replica alone does not pass over a far courier that has takers, since that would add a copy.
+	isSlow := c.probation.lasts(now) || s.outdoes(c) && (s.sharing.Near || c.takers == 0)
+	return !refused && now-c.heardAt < courierSilence && !isSlow
 }
 
-// noteReported takes the position of a replica, which may be a courier.
-func (s *seat) noteReported(position reflog.Position) {
-	if s.own != nil {
+// outdoes reports whether the replica would be a clearly quicker courier than c.
+func (s *seat) outdoes(c *courier) bool {
+	return s.sharing.Address != "" && (c.lacking || !s.sharing.Lacking) && owndelay.IsWorthADetour(c.ownDelay, s.ownDelay, 0)
+}
+
+// judgeCourier puts the replica's courier on probation if a quarter of its takers outdo it. They then all move together, and
+// it takes from its successor, so no copy is added.
+func (s *seat) judgeCourier(now time.Duration) {
+	c := s.referredTo
+	s.criticise(s.outdoes(c))
+	if c.suspicion.note(now, 4*c.critics >= c.takers) {
+		c.probation.begin(now, true)
+		c.suspect = true
+		s.noteRefused(now, c.address)
+	}
+}
+
+func (s *seat) criticise(isCritic bool) {
+	if s.isCritic {
+		s.referredTo.critics--
+	}
+	if s.isCritic = isCritic; isCritic {
+		s.referredTo.critics++
+	}
+}
+
+// noteReported takes the report of a replica, which may be a courier.
+func (s *seat) noteReported(report *Report) {
+	if s.ownDelay = report.Status.OwnDelay; s.own != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.own.has = position
+		s.own.has, s.own.ownDelay = report.Shown.Position, s.ownDelay
 	}
 }
 
@@ -279,12 +321,13 @@ func (s *seat) courierHas() reflog.Position {
 	return s.referredTo.has
 }
 
-// referral returns the replica's courier, if any, and whether that has retired.
-func (s *seat) referral() (to Referral, retired bool) {
+// referral returns the replica's courier, if any, and whether that has retired or is on probation.
+func (s *seat) referral(now time.Duration) (to Referral, retired bool) {
 	if s.referredTo == nil {
 		return to, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Referral{Address: s.referredTo.address, Key: s.key, Lacking: s.referredTo.lacking}, s.referredTo.retired
+	c := s.referredTo
+	return Referral{Address: c.address, Key: s.key, Lacking: c.lacking}, c.retired || c.probation.lasts(now)
 }

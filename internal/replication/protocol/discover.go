@@ -145,13 +145,13 @@ func (d *discovery) noteSoundness(now time.Duration, upstreams []*upstream) {
 }
 
 // borrowsAfter is how long the node goes without a sound listed upstream before it borrows. It is zero for an upstream that
-// has fallen silent, since noticing the silence has already taken time.
+// has fallen silent or is on probation, since noticing that has already taken time.
 func borrowsAfter(now time.Duration, upstreams []*upstream) time.Duration {
 	patience := unlinkedAfter
 	for _, u := range upstreams {
 		switch {
 		case !u.listed() || !u.heard():
-		case now-u.heardAt < quietAfter:
+		case now-u.heardAt < quietAfter && !u.probation.lasts(now):
 			return troubledAfter
 		default:
 			patience = 0
@@ -172,6 +172,9 @@ func (d *discovery) review(n needs, upstreams []*upstream) []*upstream {
 	if !n.mayDial {
 		return upstreams
 	}
+	before := len(upstreams)
+	upstreams = d.scout(n, upstreams, onTrial)
+	onTrial += len(upstreams) - before
 	room, unsoundFor := maxOnTrial-onTrial, n.now-d.anySoundAt
 	switch {
 	case d.borrowing && unsoundFor > 0:

@@ -89,7 +89,7 @@ func (f *Follower) bearsWith(rival *upstream) bool {
 		return false
 	case f.siblings.howShared(f.now, p.upstream, p.upstream) == sharedFar && !f.isSound(rival) && rival.offer.Head.Position < f.position():
 		return true // it has nothing to give, and one courier is not what keeps it behind
-	case f.now >= f.crowding.until || p.offer.Route.Lagging || f.holdsUp(p.upstream):
+	case f.now >= f.crowding.until || p.offer.Route.Lagging || f.holdsUp(p.upstream) || p.probation.lasts(f.now):
 		return false
 	case rival.shortestTrip < localTrip && f.isSound(rival) && rival.measured != 0:
 		return false

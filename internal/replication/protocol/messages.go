@@ -71,6 +71,8 @@ type Route struct {
 	RollCalls []repo.RollCall `cbor:"21,keyasint,omitempty"`
 	// Seeking says that the voter is asking the relays for history, so that what is Lost may come back.
 	Seeking bool `cbor:"22,keyasint,omitempty"`
+	// OwnDelay is how long entries wait inside the sender, if that is long enough to matter. Delay leaves it out.
+	OwnDelay time.Duration `cbor:"23,keyasint,omitempty"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.

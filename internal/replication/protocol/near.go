@@ -58,7 +58,7 @@ func (f *Follower) leftInVain() bool {
 // makesProgress reports whether u has lately got a new entry, or has no reason to.
 func (f *Follower) makesProgress(u *upstream) bool {
 	switch {
-	case f.now-u.heardAt >= quietAfter || f.holdsUp(u):
+	case f.now-u.heardAt >= quietAfter || f.holdsUp(u) || u.probation.lasts(f.now):
 		return false
 	case f.now < f.farWasSlow.Until() && f.useOf(u) != useless && f.now-u.advancedAt < f.config.Settings.MaxStaleness/3:
 		return true // the siblings that have yet to come home may be starving it

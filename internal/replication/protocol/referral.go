@@ -22,9 +22,7 @@ type pickup struct {
 	Pickup
 	since   time.Duration
 	reached bool
-	// applying is the time that the node has spent on applying entries since it last lacked none, at levelAt.
-	applying, levelAt time.Duration
-	// queue is the longest that the upstream's own offers have waited on their way since then.
+	// queue is the longest that the upstream's own offers have waited on their way since the node last lacked no entry.
 	queue time.Duration
 }
 
@@ -79,7 +77,7 @@ func (u *upstream) takeReferral(now time.Duration, position reflog.Position) (re
 		u.pickup, u.carries = pickup{}, u.subscription.wants == AllEntries
 	case to != u.pickup.Referral || u.pickup.subscription != u.subscription.number:
 		u.carries = false
-		u.pickup = pickup{since: now, levelAt: now, Pickup: Pickup{
+		u.pickup = pickup{since: now, Pickup: Pickup{
 			Referral: to, Upstream: u.name, After: position, subscription: u.subscription.number,
 		}}
 	}

@@ -13,13 +13,13 @@ func TestNoSlowCourierIsBorneUntilTheNodeIsStale(t *testing.T) {
 	const maxStaleness = 30 * time.Second
 	for name, c := range map[string]struct {
 		courierHas reflog.Position
-		applying   time.Duration
+		ownDelay   time.Duration
 		seconds    []float64
 		alone      bool
 	}{
 		"the couriers are behind too": {seconds: []float64{2, 2, 2, 4, 4, 4, 8, 8, 8, 16, 16, 16, 20, 20, 20, 20}},
 		"they pass entries on late":   {courierHas: 1, seconds: []float64{2, 2, 2}, alone: true},
-		"the node itself is slow":     {courierHas: 1, applying: TickInterval, seconds: []float64{10, 10, 10, 10}},
+		"the node itself is slow":     {courierHas: 1, ownDelay: 5 * time.Second, seconds: []float64{10, 10, 10, 10}},
 	} {
 		f := NewFollower(0, Config{Settings: Settings{Upstreams: []string{"far"}, MaxStaleness: maxStaleness}}, &idleHost{})
 		u := f.upstream("far")
@@ -27,14 +27,14 @@ func TestNoSlowCourierIsBorneUntilTheNodeIsStale(t *testing.T) {
 		var seconds []float64
 		for range c.seconds {
 			began := f.now
-			u.pickup = pickup{Pickup: Pickup{Referral: Referral{Address: "sibling"}}, since: began, levelAt: began, reached: true}
+			u.pickup = pickup{Pickup: Pickup{Referral: Referral{Address: "sibling"}}, since: began, reached: true}
 			u.pickup.subscription = u.subscription.number
 			u.ahead = []sighting{{head: 1, at: began}}
 			for u.hasCourier() {
 				now := f.now + TickInterval
-				u.heardAt, f.admittedAt = now, now-c.applying
+				u.heardAt = now
 				f.Applied(now) // it brings something, but never catches up
-				f.siblings.leavesCourier(&f.parent, headway{now: now, advancedAt: now, maxStaleness: maxStaleness})
+				f.siblings.leavesCourier(&f.parent, headway{now: now, advancedAt: now, ownDelay: c.ownDelay, maxStaleness: maxStaleness})
 			}
 			seconds = append(seconds, (f.now - began).Seconds())
 		}

@@ -34,6 +34,13 @@ type reports struct {
 	flush   bool
 }
 
+// hurry makes the next report due, unless the node has sent its last.
+func (r *reports) hurry(now time.Duration) {
+	if r.due < now+ReportInterval {
+		r.due = now
+	}
+}
+
 // Relay takes reports from below. They go up with the next tick, or at once if a writer may be waiting for them.
 func (f *Follower) Relay(below []Report) {
 	f.noteLogsBelow(below)

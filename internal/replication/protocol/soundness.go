@@ -28,7 +28,7 @@ func (f *Follower) isSound(u *upstream) bool {
 	if f.useOf(u) < forRequests || f.now-u.heardAt >= quietAfter || u.offer.Route.Lagging {
 		return false
 	}
-	if f.lacksLog(u) || f.holdsUp(u) {
+	if f.lacksLog(u) || f.holdsUp(u) || u.probation.lasts(f.now) {
 		return false
 	}
 	if u == f.parent.upstream {

@@ -23,7 +23,7 @@ func (f *Follower) Status(now time.Duration) status.Node {
 	node := status.Node{
 		Self: f.config.Self, State: f.State(now), Epoch: head.Epoch.Number, Position: head.Position,
 		Durable: f.host.Durable().Position, Oldest: f.host.Oldest(), Floor: f.rules.Floor,
-		Staleness: -1, Problems: f.Problems(now), Feeds: f.Feeds(), Start: f.start,
+		Staleness: -1, Problems: f.Problems(now), Feeds: f.Feeds(), Start: f.start, OwnDelay: f.ownDelay.present,
 	}
 	if f.freshness.Settled != 0 {
 		node.Staleness = now - f.freshness.CurrentAt

@@ -42,7 +42,10 @@ type upstream struct {
 	shortestTrip time.Duration
 	connection
 	// turnAt is when the node may go back to it, after they were in a loop.
-	turnAt time.Duration
+	turnAt    time.Duration
+	probation probation
+	// noWayRound is the time for which the node bears with its slowness, since the link had no room for a detour.
+	noWayRound backoff.Backoff
 }
 
 // connection is the part of an upstream that is forgotten when its link goes down.
@@ -54,6 +57,7 @@ type connection struct {
 	heardAt   time.Duration
 	// unsoundAt is when the upstream was last seen not to be sound.
 	unsoundAt time.Duration
+	suspicion suspicion
 	// fork, if not empty, says how the upstream's history differs from this node's.
 	fork string
 	// cycle is the last path that the upstream offered, if that ran through this node. listedCycle says that no link in
@@ -109,6 +113,14 @@ func (u *upstream) roundTrip() time.Duration {
 
 // delay estimates how long a small entry takes from a voter to this node, by way of u.
 func (u *upstream) delay() time.Duration { return u.offer.Route.Delay + u.roundTrip()/2 }
+
+// overdue is how late the next offer is at least. u may be nil.
+func (u *upstream) overdue(now time.Duration) time.Duration {
+	if u == nil || !u.heard() {
+		return 0
+	}
+	return now - u.offer.At - u.clockGap - HeartbeatInterval
+}
 
 // routed reports whether the leader can be reached through u. A path through this node does not count,
 // so no request goes round a cycle, and a ring that is cut off has no route at all.

@@ -19,6 +19,7 @@ const checkInterval = 250 * time.Millisecond
 func (p *process) check() {
 	w, head := p.w, p.store.Head()
 	w.top.observe()
+	p.forCPU.Note(p.clock(), 0)
 	t := &w.truth
 	if t.isAbandoned(p.last.head) {
 		p.checkAbandoned()

@@ -121,7 +121,9 @@ func (n *node) pause() {
 
 func (n *node) resume() {
 	if p := n.process; p != nil {
-		p.frozenAt.Store(0)
+		if frozenAt := time.Duration(p.frozenAt.Swap(0)); frozenAt != 0 {
+			p.forCPU.Note(p.clock(), p.clock()-frozenAt)
+		}
 		p.program.resume()
 	}
 }

@@ -143,7 +143,7 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 		try = func() {
 			switch server := w.network.listening[address]; {
 			case dialling.Err() != nil || p.dead():
-			case l.up.cut || l.down.cut || p.paused || server != nil && server.paused:
+			case l.up.cut || l.down.cut || p.hangs() || server != nil && server.hangs():
 				w.after(resendAfter, try)
 			case server == nil:
 				answer(peer.Stream{}, errUnreachable)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -83,7 +84,9 @@ type process struct {
 	store    *store.Store
 	follower *follower.Follower
 	// frozenAt is what its clock shows while it is paused.
-	frozenAt    atomic.Int64
+	frozenAt atomic.Int64
+	// forCPU is told of each pause. To watch for them would slow the simulated clock down.
+	forCPU      owndelay.Meter
 	last        progress
 	hasAnswered bool
 	open        []*transaction
@@ -106,6 +109,10 @@ func (n *node) start() {
 	}
 	exchange := transfer.New(opts)
 	p.closers = append(p.closers, func() { _ = p.store.Close() }, p.releaseViews, cache.Close, exchange.Close)
+	forCPU := &p.forCPU
+	if w.watching {
+		forCPU = nil
+	}
 	p.follower = follower.NewFollower(follower.Options{
 		Settings: follower.Settings{
 			Upstreams: n.Upstreams, MaxStaleness: w.MaxStaleness, Discover: w.Discover, Feeds: w.Feeds,
@@ -113,6 +120,7 @@ func (n *node) start() {
 		Self:        status.Self{Name: n.Name, Role: n.Role, Peer: n.Name},
 		Credentials: p.credentials, Store: p.store, Exchange: exchange,
 		Cache: cache, Format: chunktest.Format{}, Place: fmt.Sprint(n.Name, n.place), Logger: silent, Clock: p.clock,
+		ForCPU: forCPU,
 	})
 	if n.Role == status.Replica {
 		follower.Share(p.server, exchange, p.follower)

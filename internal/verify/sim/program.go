@@ -36,6 +36,8 @@ type program struct {
 	// pass.
 	paused   bool
 	deferred []func()
+	// starved says that its pauses are short, so that a handshake gets through.
+	starved bool
 }
 
 func (w *world) newProgram(name string, role status.Role) *program {
@@ -64,6 +66,8 @@ func (w *world) credentialsOf(id peer.Identity) *peer.Credentials {
 	w.must(err, id.Name, "read its certificate")
 	return credentials
 }
+
+func (p *program) hangs() bool { return p.paused && !p.starved }
 
 func (p *program) dead() bool { return p.life.Err() != nil }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
@@ -200,6 +201,23 @@ func TestTheMishapsOfAParentDoNotAddUp(t *testing.T) {
 			w.runFor(backWithin)
 			w.requireParent(w.last(), "left")
 		}
+	})
+}
+
+func TestShipmentsAreBackOnAShortCutSoonAfterItWasOftenTooNarrow(t *testing.T) {
+	var byShortCut int
+	discovering(t, fiveRegions(), func(w *world) {
+		end := troubles["commits outrun the short cut"](w)
+		w.commitFor(50*time.Second, time.Second)
+		end()
+		w.runFor(backWithin)
+		w.onWires("c", "voter", func(l *wire) { l.bulkBytes = 0 })
+		w.create("import", several)
+		w.awaitCurrent(w.nodes...)
+		w.onWires("c", "voter", func(l *wire) { byShortCut += l.bulkBytes })
+	})
+	knownbug.Open(t, "narrow-link-is-avoided-after-its-cure", "the long way", func(t require.TestingT) {
+		require.Greater(t, byShortCut, 1<<20, "the shipment went the long way")
 	})
 }
 

@@ -54,6 +54,8 @@ type world struct {
 	programs sync.WaitGroup
 	// hushed keeps clients from beginning transactions.
 	hushed bool
+	// watching has the followers that start measure their pauses themselves. See process.forCPU.
+	watching bool
 
 	result Result
 	// laggingUntil is when the last frame arrives that a lag has held. It holds up those behind it, also after the fault.

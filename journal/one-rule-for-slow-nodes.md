@@ -1,0 +1,43 @@
+# One rule for slow nodes
+
+## The problem
+
+In an independent, model-run test a relay with 4% of a core cost its region 3 to 8 s at p99, where a dead one cost 0.4. A courier with 2% cost 1.5 s.
+[At full size](where-the-time-goes.md#at-full-size) a starved relay was not left either. From outside, a slow node looks like a full link, and
+[a full link must be sat out](a-region-under-strain.md). So every timer was long.
+
+## The rule
+
+A node measures its own delay, and publishes it in its offers and reports. It is left if that, less twice the own delay of those who judge it or would replace it,
+exceeds the detour's cost and 40 ms.
+
+| Part | Why |
+|---|---|
+| How late a goroutine wakes, 50 times a second | It covers a quota, a busy host and a full run queue, with no help from the kernel. An idle replica watches for 1 s in 30 |
+| The lag, as far as the node has worked for over three quarters of the time | A node may wake in time and still be too slow. Behind a full link it would wait for bytes |
+| The median of five spans of 100 ms | To leave after one stall gains nothing. A leap of the clock is one stall |
+| The verdict waits 250 ms, while two other ways are dialled | When a whole machine is starved, one figure arrives before the others |
+| Only an upstream that has been heard counts as the other way | A remembered one may be as starved by now |
+| The upstream judges its couriers, by a quarter of their takers | They must move together, or each move adds a copy |
+
+## The options
+
+| | Against |
+|---|---|
+| Shorter timers | That test got 0.9 s with them, and they bring back the collapse on full links |
+| Add the own delay to the route's estimate of its delay | Feeds and short cuts are chosen by differences of 10 ms, which a busy machine has all the time. Not built |
+| Time each entry from the kernel's stamp of its arrival | TCP gives none for bytes that wait behind others, and an idle node would say nothing. Not built |
+| **Publish it apart, and go round only for a clear gain** | Chosen |
+
+## What I got wrong
+
+- **I took the detour's cost for its delay.** It also takes a second copy, since the relay still gets its own. On a simulated link that one copy fills to 70%, the first build left the data 10 to 16 s behind
+  after 20 s, against 0.4 s for staying. Entries go first, so their lag hid it. Now the wait for bundles counts, and the replicas go back. The trial costs 1.4 to 2.5 s of lag, so it is repeated only after 1 to 20 minutes.
+- **I expected to delete a dozen timers.** Only the guess whether a replica is itself too slow for its courier has gone. The others also guard against narrow links, which no node can measure by itself. They no longer decide about slow nodes.
+- Siblings that met at their preferred relay went to a starved one, in the 250 ms before its verdict. A first offer is now judged at once.
+- With a majority of the takers as the judge, a sound replica stayed behind a starved courier whose other takers were starved too.
+
+## What is left
+
+- Two copies that fill a link to 85% gave up to 1.1 s of lag in the simulator, against 0.5 to 0.6 s for staying. That is under the limit for going back.
+- A starved node in the simulator does all its work in its turn, so only real processes and unit tests check the second measure.
