@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"context"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -28,17 +29,84 @@ type ancestry struct {
 	// runs and places are those of the child that is being traced.
 	runs   []chunk.Run
 	places []int
-	// passed are the new nodes through which its entries have been followed. They have no Data.
+	// passed are the nodes that were not found. They have no Data, and no Lineage unless they are new.
 	passed []chunk.Chunk
+	// isComplete is cleared when some entries lead to no node that was found. lacksOwnSource is set if the child was made
+	// straight from such a one, which no replay explains.
+	isComplete, lacksOwnSource bool
+
+	node chunk.Node
 }
 
 func (a *ancestry) list(c Commit, parents []patch.Source) (err error) {
-	a.lineageOf, a.parents, a.children, a.firsts, a.lastFound = c.Lineage, parents, a.children[:0], a.firsts[:0], 0
+	a.lineageOf, a.parents, a.children, a.firsts, a.lastFound = c.Lineage, a.parents[:0], a.children[:0], a.firsts[:0], 0
 	for i := 0; i < len(parents) && err == nil; i++ {
-		a.firsts = append(a.firsts, len(a.children))
-		a.children, err = c.Format.Children(a.children, parents[i].Data)
+		err = a.add(c.Format, parents[i])
 	}
 	return err
+}
+
+func (a *ancestry) add(format chunk.Format, parent patch.Source) (err error) {
+	a.parents, a.firsts = append(a.parents, parent), append(a.firsts, len(a.children))
+	a.children, err = format.Children(a.children, parent.Data)
+	return err
+}
+
+// mostParents bounds the search of an ancestry that is widened.
+const mostParents = 4 * patch.MaxSources
+
+// improve gives a child of parent that has been paired the sources that its lineage names, on each side where it does.
+func (a *ancestry) improve(ctx context.Context, c Commit, parent, paired *item, level uint8) error {
+	traced := *paired
+	a.trace(&traced)
+	lacksASide := patch.FirstMerged(traced.Sources) == 0 || isMerged(*parent) && !isMerged(traced)
+	if !a.isComplete && (a.lacksOwnSource || lacksASide) {
+		if isWider, err := a.widen(ctx, c, parent, paired, level); err != nil {
+			return err
+		} else if isWider {
+			a.trace(&traced)
+		}
+	}
+	// A merge that applied one side's rows as edits does not know that the receiver has those.
+	if traced.Lineage != nil && (isMerged(traced) || !isMerged(*paired)) {
+		*paired = traced
+		return nil
+	}
+	own, merged := sidesOf(traced)
+	pairedOwn, pairedMerged := sidesOf(*paired)
+	if len(own) == 0 {
+		own = pairedOwn
+	}
+	if len(merged) == 0 {
+		merged = pairedMerged
+	}
+	paired.Sources = joinSources(own, merged)
+	return nil
+}
+
+// widen is for a node under a root that is higher or lower than one that it was made from. Pairing goes by depth,
+// and so has given the node or its parent sources of the wrong level. The right ones are then the children of the node's,
+// or of those above its parent's. It reports whether there is more to search.
+func (a *ancestry) widen(ctx context.Context, c Commit, parent, paired *item, level uint8) (bool, error) {
+	more, before := slices.Clone(paired.Sources), len(a.parents)
+	for _, s := range parent.Sources {
+		more = append(more, patch.Source{Chunk: chunk.Chunk{Addr: s.Parent}, IsMerged: s.IsMerged})
+	}
+	for _, s := range more {
+		isListed := slices.ContainsFunc(a.parents, func(p patch.Source) bool { return p.Addr.Equal(&s.Addr) })
+		if isListed || s.Addr.IsZero() || len(a.parents) >= mostParents {
+			continue
+		}
+		var err error
+		// A chunk that is no node may have a root in it.
+		if s.Data, err = c.Old.Get(ctx, s.Addr); err == nil && (!c.Format.OpenNode(&a.node, s.Data) || a.node.Level == level+1) {
+			err = a.add(c.Format, s)
+		}
+		if err != nil && !chunk.IsMissing(err) {
+			return false, err
+		}
+	}
+	return len(a.parents) > before, nil
 }
 
 // appendNew appends an item for each child of an inner node that is not from one of its sources. It reports false if
@@ -48,7 +116,7 @@ func (a *ancestry) appendNew(items []item, parent *chunk.Lineage, children []chu
 	appendUpTo := func(end int) bool {
 		for ; next < end; next++ {
 			it := item{Chunk: chunk.Chunk{Addr: children[next]}}
-			if !a.trace(&it) {
+			if a.trace(&it); it.Lineage == nil {
 				return false
 			}
 			if !slices.ContainsFunc(it.Sources, func(s patch.Source) bool { return s.Addr.Equal(&it.Addr) }) {
@@ -79,19 +147,23 @@ func (a *ancestry) keeps(run *chunk.Run, children []chunk.Addr) bool {
 	return chunk.SharedStart(children[run.At:run.End()], a.children[from:]) == int(run.Count)
 }
 
-// trace gives an item its lineage and the sources of that, or else reports false and leaves it as it is.
-func (a *ancestry) trace(it *item) bool {
+// trace gives an item those of its lineage's sources that are found, and the lineage only if all are. A replay takes
+// some entries by way of nodes that the head has since replaced, and then others from the nodes that replaced them.
+func (a *ancestry) trace(it *item) {
+	it.Sources, it.Lineage = nil, nil
 	lineage := a.lineageOf(it.Addr)
 	if lineage == nil {
-		return false
+		return
 	}
-	a.runs, a.places, a.passed = a.runs[:0], a.places[:0], a.passed[:0]
+	a.runs, a.places, a.passed, a.isComplete, a.lacksOwnSource = a.runs[:0], a.places[:0], a.passed[:0], true, false
 	for _, run := range lineage.Runs {
-		if !a.follow(run, mostGenerations) {
-			return false
+		if a.follow(run, mostGenerations); len(a.places) > patch.MaxSources {
+			return
 		}
 	}
-	if it.Lineage = lineage; !slices.Equal(a.runs, lineage.Runs) {
+	if a.isComplete && slices.Equal(a.runs, lineage.Runs) {
+		it.Lineage = lineage
+	} else if a.isComplete {
 		it.Lineage = &chunk.Lineage{Level: lineage.Level, HasChildren: lineage.HasChildren, Runs: slices.Clone(a.runs)}
 	}
 	slices.Sort(a.places)
@@ -106,25 +178,26 @@ func (a *ancestry) trace(it *item) bool {
 			Parent: a.parents[parent].Addr, Place: int32(place - a.firsts[parent]), IsMerged: a.parents[parent].IsMerged,
 		}
 	}
-	return true
+	slices.SortStableFunc(it.Sources, bySide)
 }
 
 // follow adds a run, or if its source is itself new, the runs that its entries came from.
-func (a *ancestry) follow(run chunk.Run, generations int) bool {
-	older, isFirstPass := a.passedBefore(&run.Source), false
-	if older == nil {
+func (a *ancestry) follow(run chunk.Run, generations int) {
+	older, isPassed := a.passedBefore(&run.Source)
+	if !isPassed {
 		if a.find(&run.Source) {
 			a.runs = chunk.AppendRun(a.runs, run)
-			return len(a.places) <= patch.MaxSources
+			return
 		}
-		older, isFirstPass = a.lineageOf(run.Source), true
+		older = a.lineageOf(run.Source)
 		a.passed = append(a.passed, chunk.Chunk{Addr: run.Source, Lineage: older})
 	}
-	if older == nil || generations == 0 {
-		return false
+	if older == nil || generations == 0 || len(a.places) > patch.MaxSources {
+		a.isComplete, a.lacksOwnSource = false, a.lacksOwnSource || generations == mostGenerations
+		return
 	}
 	// The children may be from any source of an inner node, whichever entries the run has.
-	namesAll := older.Level > 0 && isFirstPass
+	namesAll := older.Level > 0 && !isPassed
 	for i := range older.Runs {
 		part := &older.Runs[i]
 		first, end := max(part.At, run.From), min(part.End(), int(run.From)+int(run.Count))
@@ -136,20 +209,17 @@ func (a *ancestry) follow(run chunk.Run, generations int) bool {
 			through.From, through.At = part.From+first-part.At, run.At+first-run.From
 			through.Count, through.IsRevised = uint16(end)-first, part.IsRevised || run.IsRevised
 		}
-		if !a.follow(through, generations-1) {
-			return false
-		}
+		a.follow(through, generations-1)
 	}
-	return true
 }
 
-func (a *ancestry) passedBefore(addr *chunk.Addr) *chunk.Lineage {
+func (a *ancestry) passedBefore(addr *chunk.Addr) (_ *chunk.Lineage, isPassed bool) {
 	for i := range a.passed {
 		if a.passed[i].Addr.Equal(addr) {
-			return a.passed[i].Lineage
+			return a.passed[i].Lineage, true
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // find reports whether a node is among the children, and if so has it in places.

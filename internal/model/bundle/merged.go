@@ -28,6 +28,17 @@ func (c Commit) addMergedParents(ctx context.Context, roots []item) {
 // isMerged reports whether an item has sources on the second side.
 func isMerged(it item) bool { return patch.FirstMerged(it.Sources) < len(it.Sources) }
 
+// bySide puts the sources of the second side last.
+func bySide(a, b patch.Source) int {
+	switch {
+	case a.IsMerged == b.IsMerged:
+		return 0
+	case a.IsMerged:
+		return 1
+	}
+	return -1
+}
+
 // joinSides takes the children of a chunk that are new to each side, and keeps those that are new to both.
 func joinSides(own, merged []item) []item {
 	sources := make(map[chunk.Addr][]patch.Source, len(merged))
@@ -40,14 +51,24 @@ func joinSides(own, merged []item) []item {
 		if !isNew {
 			continue
 		}
-		it.Sources = keepEnds(it.Sources, max(patch.MaxSources/2, patch.MaxSources-len(more)))
-		for _, source := range keepEnds(more, patch.MaxSources-len(it.Sources)) {
-			source.IsMerged = true
-			it.Sources = append(it.Sources, source)
+		for i := range more {
+			more[i].IsMerged = true
 		}
+		it.Sources = joinSources(it.Sources, more)
 		joined = append(joined, it)
 	}
 	return joined
+}
+
+func sidesOf(it item) (own, merged []patch.Source) {
+	first := patch.FirstMerged(it.Sources)
+	return it.Sources[:first:first], it.Sources[first:]
+}
+
+// joinSources shares the places for sources between two sides. It changes both lists.
+func joinSources(own, merged []patch.Source) []patch.Source {
+	own = keepEnds(own, max(patch.MaxSources/2, patch.MaxSources-len(merged)))
+	return append(own, keepEnds(merged, patch.MaxSources-len(own))...)
 }
 
 func keepEnds(sources []patch.Source, most int) []patch.Source {

@@ -98,7 +98,7 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 		return nil, err
 	}
 	waiting := len(todo)
-	if todo, err = c.appendChildren(todo, parent, children); err != nil {
+	if todo, err = c.appendChildren(ctx, todo, parent, children); err != nil {
 		return nil, err
 	}
 	slices.Reverse(todo[waiting:])
@@ -108,7 +108,9 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 func isChildless(it *item) bool { return it.Lineage != nil && !it.Lineage.HasChildren }
 
 // appendChildren goes by lineages as far as it can, and otherwise by the lists of children.
-func (c Commit) appendChildren(items []item, parent *item, children *childPairs) (_ []item, err error) {
+func (c Commit) appendChildren(
+	ctx context.Context, items []item, parent *item, children *childPairs,
+) (_ []item, err error) {
 	old, waiting := &children.ancestry, len(items)
 	isListed := parent.Lineage != nil && parent.Lineage.Level > 0
 	if isListed {
@@ -122,15 +124,17 @@ func (c Commit) appendChildren(items []item, parent *item, children *childPairs)
 		return items, err
 	}
 	for i := waiting; i < len(items) && len(parent.Sources) > 0; i++ {
-		if !isListed && c.Lineage(items[i].Addr) != nil {
+		lineage := c.Lineage(items[i].Addr)
+		if lineage == nil {
+			continue
+		} else if !isListed {
 			if err := old.list(c, parent.Sources); err != nil {
 				return nil, err
 			}
 			isListed = true
 		}
-		// A merge that applied one side's rows as edits does not know that the receiver has those.
-		if traced := items[i]; isListed && old.trace(&traced) && (isMerged(traced) || !isMerged(items[i])) {
-			items[i] = traced
+		if err := old.improve(ctx, c, parent, &items[i], lineage.Level); err != nil {
+			return nil, err
 		}
 	}
 	return items, nil
