@@ -59,8 +59,7 @@ const mostParents = 4 * patch.MaxSources
 func (a *ancestry) improve(ctx context.Context, c Commit, parent, paired *item, level uint8) error {
 	traced := *paired
 	a.trace(&traced)
-	lacksASide := patch.FirstMerged(traced.Sources) == 0 || isMerged(*parent) && !isMerged(traced)
-	if !a.isComplete && (a.lacksOwnSource || lacksASide) {
+	if a.mayLackSources(parent, &traced) {
 		if isWider, err := a.widen(ctx, c, parent, paired, level); err != nil {
 			return err
 		} else if isWider {
@@ -109,42 +108,33 @@ func (a *ancestry) widen(ctx context.Context, c Commit, parent, paired *item, le
 	return len(a.parents) > before, nil
 }
 
-// appendNew appends an item for each child of an inner node that is not from one of its sources. It reports false if
-// some child cannot be traced.
-func (a *ancestry) appendNew(items []item, parent *chunk.Lineage, children []chunk.Addr) (_ []item, ok bool) {
-	next := 0
-	appendUpTo := func(end int) bool {
-		for ; next < end; next++ {
-			it := item{Chunk: chunk.Chunk{Addr: children[next]}}
-			if a.trace(&it); it.Lineage == nil {
-				return false
-			}
-			if !slices.ContainsFunc(it.Sources, func(s patch.Source) bool { return s.Addr.Equal(&it.Addr) }) {
-				items = append(items, it)
-			}
-		}
-		return true
-	}
-	for i := range parent.Runs {
-		if run := &parent.Runs[i]; run.Count > 0 && !run.IsRevised {
-			if !a.keeps(run, children) || !appendUpTo(int(run.At)) {
-				return items, false
-			}
-			next = run.End()
+// appendNew appends an item for each child of parent that its sources lack. It reports false if the lineages do not tell
+// enough about one of those.
+func (a *ancestry) appendNew(items []item, parent *item, children []chunk.Addr) (_ []item, ok bool) {
+	waiting := len(items)
+	for i := 0; i < len(children); {
+		if place := a.search(&children[i]); place >= 0 {
+			shared := chunk.SharedStart(children[i:], a.children[place:])
+			i, a.lastFound = i+shared, place+shared
+		} else if a.lineageOf(children[i]) == nil {
+			return items, false
+		} else {
+			items, i = append(items, item{Chunk: chunk.Chunk{Addr: children[i]}}), i+1
 		}
 	}
-	ok = appendUpTo(len(children))
-	return items, ok
+	for i := waiting; i < len(items); i++ {
+		// A merge that applied one side's rows as edits does not know that the receiver has those.
+		if a.trace(&items[i]); a.mayLackSources(parent, &items[i]) || isMerged(*parent) && !isMerged(items[i]) && parent.Lineage == nil {
+			return items, false
+		}
+	}
+	return items, true
 }
 
-// keeps checks a run, since nothing under its children is then sent.
-func (a *ancestry) keeps(run *chunk.Run, children []chunk.Addr) bool {
-	i := slices.IndexFunc(a.parents, func(s patch.Source) bool { return s.Addr.Equal(&run.Source) })
-	if i < 0 || run.End() > len(children) {
-		return false
-	}
-	from := min(a.firsts[i]+int(run.From), len(a.children))
-	return chunk.SharedStart(children[run.At:run.End()], a.children[from:]) == int(run.Count)
+// mayLackSources is for the child of parent that was traced last.
+func (a *ancestry) mayLackSources(parent, traced *item) bool {
+	lacksASide := patch.FirstMerged(traced.Sources) == 0 || isMerged(*parent) && !isMerged(*traced)
+	return !a.isComplete && (a.lacksOwnSource || lacksASide)
 }
 
 // trace gives an item those of its lineage's sources that are found, and the lineage only if all are. A replay takes
@@ -158,6 +148,7 @@ func (a *ancestry) trace(it *item) {
 	a.runs, a.places, a.passed, a.isComplete, a.lacksOwnSource = a.runs[:0], a.places[:0], a.passed[:0], true, false
 	for _, run := range lineage.Runs {
 		if a.follow(run, mostGenerations); len(a.places) > patch.MaxSources {
+			a.isComplete = false
 			return
 		}
 	}
@@ -229,13 +220,22 @@ func (a *ancestry) find(addr *chunk.Addr) bool {
 			return true
 		}
 	}
+	place := a.search(addr)
+	if place >= 0 {
+		a.places = append(a.places, place)
+	}
+	return place >= 0
+}
+
+// search returns the place of a node among the children, or -1.
+func (a *ancestry) search(addr *chunk.Addr) int {
 	for _, among := range [...]span{{a.lastFound, len(a.children)}, {0, a.lastFound}} {
 		for place := among.first; place < among.end; place++ {
 			if a.children[place].Equal(addr) {
-				a.places, a.lastFound = append(a.places, place), place
-				return true
+				a.lastFound = place
+				return place
 			}
 		}
 	}
-	return false
+	return -1
 }

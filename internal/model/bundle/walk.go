@@ -111,33 +111,22 @@ func isChildless(it *item) bool { return it.Lineage != nil && !it.Lineage.HasChi
 func (c Commit) appendChildren(
 	ctx context.Context, items []item, parent *item, children *childPairs,
 ) (_ []item, err error) {
+	if c.Lineage == nil {
+		return children.appendPaired(items, c.Format, parent)
+	}
 	old, waiting := &children.ancestry, len(items)
-	isListed := parent.Lineage != nil && parent.Lineage.Level > 0
-	if isListed {
-		if err := old.list(c, parent.Sources); err != nil {
-			return nil, err
-		} else if all, ok := old.appendNew(items, parent.Lineage, children.after); ok {
-			return all, nil
+	if err := old.list(c, parent.Sources); err != nil {
+		return nil, err
+	} else if all, ok := old.appendNew(items, parent, children.after); ok {
+		return all, nil
+	}
+	items, err = children.appendPaired(items, c.Format, parent)
+	for i := waiting; err == nil && i < len(items) && len(parent.Sources) > 0; i++ {
+		if lineage := c.Lineage(items[i].Addr); lineage != nil {
+			err = old.improve(ctx, c, parent, &items[i], lineage.Level)
 		}
 	}
-	if items, err = children.appendPaired(items, c.Format, parent); err != nil || c.Lineage == nil {
-		return items, err
-	}
-	for i := waiting; i < len(items) && len(parent.Sources) > 0; i++ {
-		lineage := c.Lineage(items[i].Addr)
-		if lineage == nil {
-			continue
-		} else if !isListed {
-			if err := old.list(c, parent.Sources); err != nil {
-				return nil, err
-			}
-			isListed = true
-		}
-		if err := old.improve(ctx, c, parent, &items[i], lineage.Level); err != nil {
-			return nil, err
-		}
-	}
-	return items, nil
+	return items, err
 }
 
 // readSources drops any that are gone. The ref has then moved on, so the proposal will be refused anyway.
