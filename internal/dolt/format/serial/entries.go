@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	flatbuffers "github.com/google/flatbuffers/go"
-
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -60,10 +58,5 @@ func (Format) EncodeNode(buf []byte, n *chunk.Node) []byte {
 		raw.Counts = binary.AppendVarint(raw.Counts, int64(weight-last))
 		raw.Total, last = raw.Total+weight, weight
 	}
-	if cap(buf) < raw.mostBytes() {
-		buf = make([]byte, raw.mostBytes())
-	}
-	b := flatbuffers.Builder{Bytes: buf}
-	b.Reset()
-	return raw.encodeTupleMap(builder{&b})
+	return raw.encodeTupleMap(buf)
 }

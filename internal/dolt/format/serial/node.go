@@ -63,10 +63,10 @@ func DecodeNode(data []byte) (Node, error) {
 
 // Encode writes the message, leaving out the fields that its kind and level do not have.
 func (n *Node) Encode() []byte {
-	b := newBuilder(n.mostBytes())
 	if n.Kind == KindTupleMap {
-		return n.encodeTupleMap(b)
+		return n.encodeTupleMap(nil)
 	}
+	b := newBuilder(n.mostBytes())
 	leaf := n.Level == 0
 	fields := make([]offset, 0, 4)
 	switch {
@@ -97,32 +97,6 @@ func (n *Node) Encode() []byte {
 
 func (n *Node) mostBytes() int {
 	return 128 + len(n.Keys) + len(n.KeyOffsets) + len(n.Values) + len(n.ValueOffsets) + len(n.ValueAddrs) + len(n.Counts)
-}
-
-func (n *Node) encodeTupleMap(b builder) []byte {
-	const tupleItems = 1
-	keys, keyOffsets, values := b.CreateByteVector(n.Keys), b.rawUint16s(n.KeyOffsets), b.CreateByteVector(n.Values)
-	valueSlot := 3
-	var extents, valueAddrs offset
-	if n.Level > 0 {
-		valueSlot, extents = 7, b.CreateByteVector(n.Counts)
-	} else {
-		extents = b.rawUint16s(n.ValueOffsets)
-		if len(n.ValueAddrs) > 0 {
-			valueAddrs = b.rawUint16s(n.ValueAddrs)
-		}
-	}
-	b.StartObject(KindTupleMap.slots())
-	b.set(0, keys)
-	b.set(1, keyOffsets)
-	b.set(valueSlot, values)
-	b.set(valueSlot+1, extents)
-	b.PrependUint64Slot(9, n.Total, 0)
-	b.set(6, valueAddrs)
-	b.PrependUint8Slot(2, tupleItems, 0)
-	b.PrependUint8Slot(5, tupleItems, 0)
-	b.PrependUint8Slot(10, n.Level, 0)
-	return b.finish(KindTupleMap)
 }
 
 // rawUint16s lays them out as a vector of bytes, which differs only in its length.
