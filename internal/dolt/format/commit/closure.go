@@ -42,7 +42,7 @@ func writeClosure(ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, 
 	if err != nil {
 		return chunk.Addr{}, err
 	}
-	return out.Put(ctx, closure.Root.Bytes())
+	return closure.PutRoot(ctx, out)
 }
 
 // keysBeside lists the ancestors of low that high lacks, and perhaps low itself. If they are few, that costs the same

@@ -107,6 +107,15 @@ func (s Source) open(layout Layout, root *Node) (Tree, error) {
 	return Tree{Source: s, Layout: layout, Root: root}, nil
 }
 
+// PutRoot stores the root as a chunk of its own. It goes into the cache too, since the next edit begins with it.
+func (t Tree) PutRoot(ctx context.Context, out chunk.ReadWriter) (chunk.Addr, error) {
+	addr, err := out.Put(ctx, t.Root.data)
+	if err == nil && t.Source.Cache != nil && t.Source.Scratch == nil {
+		t.Source.Cache.part(t.Root.level == 0).Set(addr, t.Root)
+	}
+	return addr, err
+}
+
 // Count is the number of entries.
 func (t Tree) Count() uint64 { return t.Root.before(t.Root.count) }
 

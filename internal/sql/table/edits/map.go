@@ -218,7 +218,7 @@ func (m Map) Store(ctx context.Context, storage *Storage, index *layout.Index) (
 	if err != nil {
 		return chunk.Addr{}, err
 	}
-	return storage.Out.Put(ctx, t.Root.Bytes())
+	return t.PutRoot(ctx, storage.Out)
 }
 
 // Find returns the entry of a unique index whose declared columns equal those of key, or the zero Row.
