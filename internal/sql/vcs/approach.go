@@ -44,7 +44,7 @@ func (r *Repo) awaitTurn(ctx *sql.Context, q *queue, d draft) (draft, error) {
 func (r *Repo) shouldApproach(ctx *sql.Context, q *queue, d *draft) bool {
 	if d.unbuilt != nil {
 		return !d.unbuilt.AreFew()
-	} else if q.members.Load() == 1 {
+	} else if q.members.Load() == 1 && (d.Merge == nil || !r.hasMoved(ctx, d)) {
 		return false
 	}
 	if d.Rivals != nil || d.Merge != nil {
@@ -52,6 +52,17 @@ func (r *Repo) shouldApproach(ctx *sql.Context, q *queue, d *draft) bool {
 	}
 	r.listRows(ctx, d, nil)
 	return !d.rows.AreFew() && d.mayApproach() && (d.Merge != nil || len(q.turn)+len(q.approaching) > 0)
+}
+
+// hasMoved tells a busy branch, whose next writer is likely to come while a merge is under way.
+func (r *Repo) hasMoved(ctx *sql.Context, d *draft) bool {
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return false
+	}
+	defer view.Release()
+	head, err := view.Ref(d.Ref)
+	return err == nil && head != d.Read
 }
 
 // mayApproach leaves out a draft whose footprint may yet grow, and must then be checked from the first Base on.

@@ -3,6 +3,7 @@ package vcs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ const (
 var (
 	errOvertaken = errors.New("the branch was moved from outside the queue")
 	errMustHold  = errors.New("the transaction must hold the turn until it has landed")
+	errSlowCheck = fmt.Errorf("%w: its check against its rivals took too long", errMustHold)
 )
 
 type queues struct {
@@ -142,8 +144,17 @@ func (q *queue) chainOf(last *queuedCommit) []*queuedCommit {
 	return q.recent[first:]
 }
 
-// enqueue tries once to land a draft through this voter's queue. It may fail with errOvertaken or errMustHold.
+// enqueue lands a draft through this voter's queue. It may fail with errOvertaken or errMustHold. A check against rivals
+// keeps its progress, so one that took too long in the turn goes on outside it, where nobody waits.
 func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
+	for tries := 1; ; tries++ {
+		if landed, err := r.enqueueOnce(ctx, d); !errors.Is(err, errSlowCheck) || tries == maxQueuedTries {
+			return landed, err
+		}
+	}
+}
+
+func (r *Repo) enqueueOnce(ctx *sql.Context, d draft) (landing, error) {
 	if err := r.rivals.checkBeforeTurn(ctx, &d); err != nil {
 		return landing{}, err
 	}
@@ -258,16 +269,16 @@ func (r *Repo) replayBriefly(ctx *sql.Context, d *draft, head *commit.Commit) er
 	if len(d.Footprint) == 0 || d.Rivals != nil {
 		return r.replay(ctx, d, head)
 	}
-	return briefly(ctx, func(ctx *sql.Context) error { return r.replay(ctx, d, head) })
+	return briefly(ctx, errMustHold, func(ctx *sql.Context) error { return r.replay(ctx, d, head) })
 }
 
-// briefly runs a check for which others wait, and gives up with errMustHold after maxCheckTime.
-func briefly(ctx *sql.Context, check func(*sql.Context) error) error {
+// briefly runs a check for which others wait, and fails with late after maxCheckTime.
+func briefly(ctx *sql.Context, late error, check func(*sql.Context) error) error {
 	brief, cancel := context.WithTimeout(ctx.Context, maxCheckTime)
 	defer cancel()
 	err := check(ctx.WithContext(brief))
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return errMustHold
+		return late
 	}
 	return err
 }

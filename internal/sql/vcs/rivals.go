@@ -190,13 +190,13 @@ func (r *rivals) checkCommits(ctx *sql.Context, d *draft, head chunk.Addr) error
 	return r.checkMove(ctx, d, move{first.Addr, last.Addr})
 }
 
-// checkInTurn is check, which goes on through the commits under way. It gives up with errMustHold if that takes long.
+// checkInTurn is check, which goes on through the commits under way. It gives up with errSlowCheck if that takes long.
 func (r *rivals) checkInTurn(ctx *sql.Context, view repo.View, d *draft, chain []*queuedCommit) error {
 	c := d.Rivals
 	if c == nil || len(chain) == 0 && c.Passed >= view.Head().Position {
 		return nil
 	}
-	return briefly(ctx, func(ctx *sql.Context) error {
+	return briefly(ctx, errSlowCheck, func(ctx *sql.Context) error {
 		head, err := view.Ref(d.Ref)
 		if err = cmp.Or(err, r.check(ctx, view, d)); err != nil {
 			return err
@@ -220,9 +220,11 @@ func (r *rivals) checkInTurn(ctx *sql.Context, view repo.View, d *draft, chain [
 	})
 }
 
+// checkMove heeds the end of ctx only before it looks at trees. Known keys are compared in far less time than it takes to
+// give up a turn, and a check that is late because the cores are busy should not make everybody wait longer.
 func (r *rivals) checkMove(ctx *sql.Context, d *draft, moved move) error {
 	theirs, err := r.touchedBy(ctx, d, moved)
-	if err = cmp.Or(err, ctx.Err(), r.listOwnKeys(ctx, d)); err != nil {
+	if err = cmp.Or(err, r.listOwnKeys(ctx, d)); err != nil {
 		return err
 	}
 	inFootprint, inEdits := theirs.mayLieIn(d.Footprint), theirs.keys.MayMeet(d.Touched)
@@ -288,6 +290,9 @@ func (r *rivals) withWhereabouts(ctx *sql.Context, d *draft, moved move, t touch
 }
 
 func (r *rivals) stepOf(ctx context.Context, d *draft, moved move) (table.Step, error) {
+	if err := ctx.Err(); err != nil {
+		return table.Step{}, err
+	}
 	from, fromErr := r.repo.head(ctx, d.chunks, moved.from)
 	to, toErr := r.repo.head(ctx, d.chunks, moved.to)
 	if err := cmp.Or(fromErr, toErr); err != nil {
