@@ -32,7 +32,7 @@ func DiffAlong(base, data []byte, anchors []Anchor) Delta {
 			for at > w.done && at+shift > 0 && data[at-1] == base[at+shift-1] {
 				at--
 			}
-			w.add(run{at, commonPrefix(data[at:], base[at+shift:]), len(base) - shift})
+			w.add(run{at, CommonPrefix(data[at:], base[at+shift:]), len(base) - shift})
 			at = w.done
 		}
 		before = next.Shift

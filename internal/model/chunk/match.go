@@ -81,19 +81,20 @@ func (m *Matcher) length(at, shift int) int {
 	if from < 0 || from+shortestRun > len(m.Base) || [shortestRun]byte(m.Data[at:]) != [shortestRun]byte(m.Base[from:]) {
 		return 0
 	}
-	return commonPrefix(m.Data[at:], m.Base[from:])
+	return CommonPrefix(m.Data[at:], m.Base[from:])
 }
 
 // SharedEnds counts the bytes that a and b have in common at their starts, and then at their ends.
 func SharedEnds(a, b []byte) (prefix, suffix int) {
-	prefix = commonPrefix(a, b)
+	prefix = CommonPrefix(a, b)
 	for prefix+suffix < min(len(a), len(b)) && a[len(a)-1-suffix] == b[len(b)-1-suffix] {
 		suffix++
 	}
 	return prefix, suffix
 }
 
-func commonPrefix(a, b []byte) (n int) {
+// CommonPrefix counts the bytes that a and b have in common at their starts.
+func CommonPrefix(a, b []byte) (n int) {
 	const stride = 256
 	most := min(len(a), len(b))
 	for n+word <= most {

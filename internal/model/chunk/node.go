@@ -44,11 +44,11 @@ func (c *Column) isSound() bool {
 // alike counts the equal entries from i in c and from j in other, up to most.
 func (c *Column) alike(i int, other *Column, j, most int) int {
 	start, otherStart := c.Offsets.At(i), other.Offsets.At(j)
-	end := start + commonPrefix(c.Bytes[start:c.Offsets.At(i+most)], other.Bytes[otherStart:])
+	end := start + CommonPrefix(c.Bytes[start:c.Offsets.At(i+most)], other.Bytes[otherStart:])
 	most = sort.Search(most, func(n int) bool { return c.Offsets.At(i+n+1) > end })
 	ends, otherEnds := c.Offsets[2*i+2:][:2*most], other.Offsets[2*j+2:]
 	if start == otherStart {
-		return commonPrefix(ends, otherEnds) / 2
+		return CommonPrefix(ends, otherEnds) / 2
 	}
 	for n := range most {
 		if ends.At(n)-start != otherEnds.At(n)-otherStart {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // Difference is a key whose entry is not the same in two trees. From.Key is nil if it was added, To.Key if it was
@@ -132,12 +134,27 @@ func (s *side) sharedWith(other *side) int {
 		return 0
 	}
 	a, b := s.top(), other.top()
-	count, most := 0, min(a.node.count-a.index, b.node.count-b.index)
 	// The address of a subtree stands for its last key too.
-	for ; count < most; count++ {
-		i, j := a.index+count, b.index+count
-		if !bytes.Equal(a.node.values.at(i), b.node.values.at(j)) ||
-			a.node.level == 0 && !bytes.Equal(a.node.keys.at(i), b.node.keys.at(j)) {
+	isLeaf := a.node.level == 0
+	if isLeaf && !bytes.Equal(a.node.keys.at(a.index), b.node.keys.at(b.index)) {
+		return 0
+	}
+	count := a.node.values.sharedWith(a.index, &b.node.values, b.index, min(a.node.count-a.index, b.node.count-b.index))
+	if isLeaf {
+		count = a.node.keys.sharedWith(a.index, &b.node.keys, b.index, count)
+	}
+	return count
+}
+
+// sharedWith counts how many items from i on are equal to those of other from j on, up to most.
+func (it *items) sharedWith(i int, other *items, j, most int) (count int) {
+	own, others := it.between(i, i+most), other.between(j, j+most)
+	same := chunk.CommonPrefix(own, others)
+	if it.width > 0 && it.width == other.width {
+		return same / it.width
+	}
+	for start, otherStart := it.start(i), other.start(j); count < most; count++ {
+		if end := it.start(i+count+1) - start; end > same || end != other.start(j+count+1)-otherStart {
 			break
 		}
 	}

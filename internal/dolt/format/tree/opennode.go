@@ -123,16 +123,18 @@ func (o *openNode) countRun(n *Node, first, end int) (lastUnder uint64) {
 
 // start is where item i begins, or for the count where the last one ends.
 func (it *items) start(i int) int {
-	if it.offsets == nil {
+	if it.width > 0 || it.offsets == nil {
 		return i * it.width
 	}
 	return int(binary.LittleEndian.Uint16(it.offsets[2*i:]))
 }
 
+func (it *items) between(first, end int) []byte { return it.data[it.start(first):it.start(end)] }
+
 // appendRun also makes room for the rest of the items and one more, which mostly follow.
 func (it *items) appendRun(dst []byte, first, end int) []byte {
 	dst = slices.Grow(dst, len(it.data)-it.start(first)+len(it.at(first)))
-	return append(dst, it.data[it.start(first):it.start(end)]...)
+	return append(dst, it.between(first, end)...)
 }
 
 // appendEnds adds the offsets at which the items from first up to end would end, if the first began at base.
