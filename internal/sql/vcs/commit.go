@@ -91,10 +91,10 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	}
 	d.Meta, d.amend, d.Repeatable, d.Touched = options.Meta, options.Amend, options.Repeatable, touched
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, countersOf(t, c.Database))
-	if err := t.buildAhead(ctx, &d); err != nil {
+	if err := (lander{t}).buildAhead(ctx, &d); err != nil {
 		return Outcome{}, err
 	}
-	landed, err := t.landForOwner(ctx, c, &d)
+	landed, err := lander{t}.landForOwner(ctx, c, &d)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -103,7 +103,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 }
 
 // landForOwner is land, with what the session must know of it. After a clash the turns stay held, for another try.
-func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
+func (t lander) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
 	var landed landing
 	t.repo.rivals.moves.follow(t.view)
 	err := t.onPremise(ctx, &d.Fencing, func() (err error) {

@@ -136,11 +136,11 @@ func (t visitor) land(ctx *sql.Context, c *Checkout, d draft, travels bool) (lan
 		if !d.mayOutlast(err) {
 			return landed, err
 		}
-		if _, err := t.propose(ctx, &d, t.refusedAt); err != nil { // most of the work is done before the turn
+		if _, err := lander(t).propose(ctx, &d, t.refusedAt); err != nil { // most of the work is done before the turn
 			return landing{}, err
 		}
 	}
-	return t.landAlone(ctx, c, &d)
+	return lander(t).landAlone(ctx, c, &d)
 }
 
 // submitStaged is repo.Node's Submit, on any node.

@@ -230,7 +230,7 @@ func (t guestTx) landDraft(ctx context.Context, d draft) (landed landing, err er
 		t.repo.rivals.moves.follow(t.view)
 		replayCtx, done := replayContext(ctx)
 		defer done()
-		landed, err = t.land(replayCtx, &Checkout{}, d)
+		landed, err = lander{t.Tx}.land(replayCtx, &Checkout{}, d)
 	}
 	if chunk.IsMissing(err) && !errors.Is(err, repo.ErrUnknownOutcome) {
 		err = &table.ClashError{Clashes: []string{"the primaries no longer have the commit that it began on"}}

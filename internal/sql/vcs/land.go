@@ -27,13 +27,16 @@ func (d *draft) fitsQueue() bool {
 	return size <= maxQueuedBytes || d.editBytes > 0 && d.editBytes <= maxQueuedEdits && size <= maxScatteredBytes
 }
 
+// lander is a transaction that has become a draft, and takes it to its branch.
+type lander struct{ *Tx }
+
 // land makes the commit of a draft.
-func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
+func (t lander) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
 	plain := !d.amend && len(t.turns)+len(t.watches) == 0 &&
 		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
 	if t.repo.uplink != nil {
-		return visitor{t}.land(ctx, c, d, plain)
+		return visitor(t).land(ctx, c, d, plain)
 	}
 	queued, ownBytes := plain && d.fitsQueue(), d.stage.size()
 	if t.place != nil {
@@ -65,7 +68,7 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 }
 
 // buildAhead builds the trees of many edits before the turn, on the newest head that this voter has.
-func (t *Tx) buildAhead(ctx *sql.Context, d *draft) error {
+func (t lander) buildAhead(ctx *sql.Context, d *draft) error {
 	if d.unbuilt == nil || d.unbuilt.AreFew() {
 		return nil
 	} else if t.place != nil {
@@ -101,7 +104,7 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 // landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded, so after
 // one it also holds the turns of all the branches that it depends on. It holds those of other databases from the start,
 // as its entry cannot expect anything of them.
-func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
+func (t lander) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
 	foreign := slices.DeleteFunc(t.protected(), func(other *Checkout) bool { return other.Database == c.Database })
 	for others := refsOf(foreign); ; others = t.dependencies() {
 		position, err := t.holdTurn(ctx, d.Ref, others...)
@@ -121,7 +124,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		if p.Watches, err = t.checkWatches(ctx, p.Database); err != nil {
 			return landing{}, err
 		}
-		position, err = submitStaged(ctx, t, p)
+		position, err = submitStaged(ctx, t.Tx, p)
 		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
 			return landing{Before: own.Expect.Target, Head: own.Target, Position: position}, err
 		}
@@ -129,7 +132,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 }
 
 // appliedHead readies a draft for a replay on the head that this voter knows, once it has applied a position.
-func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (repo.View, branchHead, error) {
+func (t lander) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (repo.View, branchHead, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, branchHead{}, err
 	}
@@ -147,7 +150,7 @@ func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (r
 }
 
 // propose replays a draft on its appliedHead, and writes its commit.
-func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
+func (t lander) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
 	view, head, err := t.appliedHead(ctx, d, atLeast)
 	if err != nil {
 		return nil, err

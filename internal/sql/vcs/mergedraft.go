@@ -38,7 +38,7 @@ func (c *change) landMerge(
 	d := c.draft(into, merged.Root)
 	d.Meta, d.editBytes = meta, int64(merged.EditBytes)
 	d.Merge = &mergeDraft{Ours: ours.Commit.Addr, Theirs: theirs.Commit.Addr, Source: sourceOf(theirs)}
-	landed, err := c.landForOwner(ctx, into, &d)
+	landed, err := lander{c.Tx}.landForOwner(ctx, into, &d)
 	if isRowClash(err) {
 		err = d.overtaken()
 	}

@@ -121,7 +121,7 @@ func (t *Tx) GiveUpTurns() {
 }
 
 // landInPlace uses the place for a draft, if that fits the queue. After errOvertaken the draft may land in any other way.
-func (t *Tx) landInPlace(ctx *sql.Context, d draft, fits bool) (landing, error) {
+func (t lander) landInPlace(ctx *sql.Context, d draft, fits bool) (landing, error) {
 	p := t.place
 	defer t.leavePlace()
 	if fits && !p.strayed {
