@@ -231,6 +231,7 @@ func TestALimitedUserReadsNothingElse(t *testing.T) {
 		viewer := connectAs(t, "viewer", n, "atlas%2Frelease%2F1")
 		assert.Equal(t, "place 1", valueOf(t, viewer, "SELECT name FROM places WHERE id = 1"))
 		assert.Equal(t, "0", valueOf(t, viewer, "SELECT COUNT(*) FROM places AS OF '"+shown+"'"))
+		assert.Equal(t, "places", valueOf(t, viewer, "SELECT GROUP_CONCAT(to_table_name) FROM dolt_schema_diff('"+shown+"~', 'HEAD')"))
 		assert.Equal(t, "release/1", valueOf(t, viewer, "SELECT GROUP_CONCAT(name) FROM dolt_branches"))
 		assert.Equal(t, "refs/heads/release/1", valueOf(t, viewer, "SELECT GROUP_CONCAT(ref) FROM relaychain_log"))
 		assert.Equal(t, "places", valueOf(t, viewer, "SELECT GROUP_CONCAT(table_name) FROM information_schema.tables "+
@@ -245,6 +246,7 @@ func TestALimitedUserReadsNothingElse(t *testing.T) {
 			"SELECT * FROM `atlas/"+hidden+"`.places", "SELECT hashof('refs/heads/main')", "CALL dolt_checkout('main')",
 			"SELECT * FROM dolt_diff('HEAD', 'main', 'places')",
 			"SELECT * FROM dolt_diff('HEAD', '"+hidden+"', 'places')",
+			"SELECT * FROM dolt_schema_diff('HEAD', 'main')", "SELECT * FROM dolt_schema_diff('"+hidden+"..HEAD', 'places')",
 			"SELECT * FROM dolt_log('main')", "SELECT dolt_merge_base('HEAD', 'main')",
 			"SELECT * FROM dolt_commit_diff_places WHERE from_commit = '"+shown+"' AND to_commit = '"+hidden+"'")
 

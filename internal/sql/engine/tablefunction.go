@@ -23,6 +23,7 @@ var tableFunctions = map[string]func(*call) (*computedTable, error){
 	"dolt_diff":         (*call).diff,
 	"dolt_diff_stat":    (*call).diffStat,
 	"dolt_diff_summary": (*call).diffSummary,
+	"dolt_schema_diff":  (*call).schemaDiff,
 
 	"dolt_preview_merge_conflicts":         (*call).conflicts,
 	"dolt_preview_merge_conflicts_summary": (*call).conflictSummary,

@@ -15,6 +15,7 @@ func TestProtectedReadsOfRefsAndHistoryAreChecked(t *testing.T) {
 	for read, change := range map[string]string{
 		"SELECT COUNT(*) FROM dolt_diff('v1', 'main', 't')":                       onMain,
 		"SELECT COUNT(*) FROM dolt_diff_stat('v1', 'side')":                       onSide,
+		"SELECT COUNT(*) FROM dolt_schema_diff('v1', 'side')":                     onSide,
 		"SELECT COUNT(*) FROM dolt_log('side')":                                   onSide,
 		"SELECT COUNT(*) FROM dolt_log('--all')":                                  "CALL dolt_branch('new')",
 		"SELECT COUNT(*) FROM dolt_log":                                           onMain,
