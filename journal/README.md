@@ -239,6 +239,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [the-last-rule-of-merges](the-last-rule-of-merges.md): a value whose column may live on clashes, and the user states the pairing
 - [failed-syncs](failed-syncs.md): what Linux does after a failed sync, and an audit of every file that is synced
 - [what-mending-the-roots-cost](what-mending-the-roots-cost.md): what mending the roots cost
+- [both-sides-migrate](both-sides-migrate.md): schemas merge three-way, and edits follow a renamed table or another collation
 - [leads-history](leads-history.md): leads on transactions, merges and history
 - [leads-trust](leads-trust.md): leads about rights, datagrams and patches
 - [signing-the-log](signing-the-log.md): signing the log

@@ -1303,6 +1303,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [Two transactions both hold a value of a unique key](unique-value-held-twice.md) |
 | 1 | fixed | [An edit merges into an unrelated column that took the name of a dropped one](unrelated-column-takes-edit.md) |
 | 1 | fixed | [`--ours` leaves out the other side's new rows across a moved or replaced column](winner-drops-new-row.md) |
+| 2 | fixed | [`--column` is applied to a side that has kept the column](stated-drop-applies-to-both-sides.md) |
 | 2 | fixed | [A client that insists on compression hangs](compression-request-hangs-client.md) |
 | 2 | fixed | [A follower that keeps nothing waits for each branch before its first generated key](followers-first-key-waits-for-each-branch.md) |
 | 2 | fixed | [The global read lock is not taken under table locks, and misses a table called dual](global-lock-not-taken-under-table-locks.md) |

@@ -40,7 +40,8 @@ without its effect. [Its new pages](81774e5b/) are kept as they were, so their l
 | 3 | [A big commit chases its branch](81774e5b/bugs/a-big-commit-chases-its-branch.md); [a voter rests though it has room](81774e5b/bugs/a-voter-rests-though-it-has-room.md); [a damaged node drains for long](81774e5b/bugs/damaged-node-drains-for-ten-seconds.md) | brought over |
 | 3 | [The same migration](81774e5b/bugs/same-migration-refuses-merge.md), or [a wider column](81774e5b/bugs/wider-column-strands-branches.md), refuses a merge | mended |
 | 3 | A flood over many branches | [open](../bugs/flood-over-many-branches.md) |
-| 3 | Probably, by reading: [unnamed keys refuse a merge](81774e5b/bugs/merge-refuses-unnamed-keys-and-documents.md), [a backlog is never detached](81774e5b/bugs/backlog-in-the-log-is-never-detached.md), [a near replica's always is](81774e5b/bugs/near-replica-gets-its-bundles-detached.md), [a shipment hangs](81774e5b/bugs/download-ends-another-upstreams-detour.md), [a relay shuns its upstream](81774e5b/bugs/relay-shuns-a-blameless-upstream.md) | not yet tried or brought over |
+| 3 | [Unnamed keys refuse a merge](81774e5b/bugs/merge-refuses-unnamed-keys-and-documents.md) | [mended](../both-sides-migrate.md) |
+| 3 | Probably, by reading: [a backlog is never detached](81774e5b/bugs/backlog-in-the-log-is-never-detached.md), [a near replica's always is](81774e5b/bugs/near-replica-gets-its-bundles-detached.md), [a shipment hangs](81774e5b/bugs/download-ends-another-upstreams-detour.md), [a relay shuns its upstream](81774e5b/bugs/relay-shuns-a-blameless-upstream.md) | not yet tried or brought over |
 
 The storm's failure in CI is best explained by [a bug of writes at followers](../bugs/followers-write-is-refused-for-one-voters-trouble.md), which were ported with its fix.
 Its logs were lost, so that is not proved.

@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
+
+var mergeSeeds = flag.Uint64("merge-seeds", 1, "how many times the usual number of random histories to merge")
 
 // modelColumn is known by its id, whatever becomes of its name and its tag.
 type modelColumn struct {
@@ -36,6 +39,14 @@ type (
 		ancestors map[*modelCommit]bool
 	}
 )
+
+func (t modelTable) columnList() string {
+	list := "id"
+	for _, column := range t.columns {
+		list += ", " + column.name
+	}
+	return list
+}
 
 // mergeModel makes a random history of one table on several branches, and knows what each merge in it must give.
 type mergeModel struct {
@@ -90,11 +101,7 @@ func (m *mergeModel) fork(branch string) {
 func (m *mergeModel) note(table modelTable, merged ...*modelCommit) {
 	c := &modelCommit{modelTable: table, hash: m.conn.Ask("SELECT hashof('HEAD')"), parent: m.head(), isMerge: merged != nil}
 	c.rows, c.ancestors = map[string]modelRow{}, map[*modelCommit]bool{c: true}
-	query := "SELECT id"
-	for _, column := range table.columns {
-		query += ", " + column.name
-	}
-	answer := m.conn.Ask(query + " FROM " + table.name)
+	answer := m.conn.Ask("SELECT " + table.columnList() + " FROM " + table.name)
 	require.NotContains(m, answer, "error", "%v", m)
 	for row := range strings.FieldsSeq(strings.ReplaceAll(answer, ";", "")) {
 		values := strings.Split(row, ",")
@@ -126,7 +133,7 @@ func (m *mergeModel) edit() {
 		for range t.columns {
 			id += ", " + m.value()
 		}
-		m.run("INSERT INTO " + t.name + " VALUES (" + id + ")")
+		m.run("INSERT INTO " + t.name + " (" + t.columnList() + ") VALUES (" + id + ")")
 	case m.IntN(4) == 0:
 		m.run("DELETE FROM " + t.name + " WHERE id = " + id)
 	default:
@@ -174,7 +181,7 @@ func (m *mergeModel) migrate() {
 			definition += ", " + column.name + " INT DEFAULT " + column.preset
 		}
 		m.run("CREATE TABLE dump AS SELECT * FROM "+t.name, "DROP TABLE "+t.name, "CREATE TABLE "+t.name+" ("+definition+")",
-			"INSERT INTO "+t.name+" SELECT * FROM dump", "DROP TABLE dump")
+			"INSERT INTO "+t.name+" SELECT "+t.columnList()+" FROM dump", "DROP TABLE dump")
 	}
 	m.note(t)
 	if slices.ContainsFunc(t.columns, func(c modelColumn) bool { return c.name == name }) {
@@ -222,10 +229,37 @@ func pickChanged[T any](base, ours, theirs T, equal func(a, b T) bool) (_ T, ok 
 
 func equalTexts(a, b string) bool { return a == b }
 
+// mergedColumns takes the presence, the name and the default of each column from the side that changed it.
+func (m *mergeModel) mergedColumns(base, ours, theirs []modelColumn) (merged []modelColumn, ok bool) {
+	if merged, ok = pickChanged(base, ours, theirs, slices.Equal); ok {
+		return merged, true
+	}
+	merged = nil
+	for _, c := range slices.Concat(ours, theirs) {
+		var versions [3]modelColumn // zero where a side lacks it
+		for i, side := range [][]modelColumn{base, ours, theirs} {
+			if at := slices.IndexFunc(side, func(own modelColumn) bool { return own.id == c.id }); at >= 0 {
+				versions[i] = side[at]
+			}
+		}
+		if versions[0].name == "" && versions[1].name != "" && versions[2].name != "" {
+			versions[0] = modelColumn{id: c.id, preset: m.starts[c.id]}
+		}
+		name, nameOK := pickChanged(versions[0].name, versions[1].name, versions[2].name, equalTexts)
+		preset, presetOK := pickChanged(versions[0].preset, versions[1].preset, versions[2].preset, equalTexts)
+		if c.name, c.preset = name, preset; !nameOK || !presetOK {
+			return nil, false
+		} else if name != "" && !slices.Contains(merged, c) {
+			merged = append(merged, c)
+		}
+	}
+	return merged, true
+}
+
 // merged gives the result of a merge, unless it must clash.
 func (m *mergeModel) merged(base, ours, theirs modelTable) (result modelTable, ok bool) {
 	result.name, _ = pickChanged(base.name, ours.name, theirs.name, equalTexts)
-	if result.columns, ok = pickChanged(base.columns, ours.columns, theirs.columns, slices.Equal); !ok {
+	if result.columns, ok = m.mergedColumns(base.columns, ours.columns, theirs.columns); !ok {
 		return result, false
 	}
 	result.rows = map[string]modelRow{}
@@ -324,16 +358,15 @@ func (m *mergeModel) pick(branch string, undo bool) {
 	}
 }
 
-func eachMergeModel(t *testing.T, run func(m *mergeModel)) {
-	const seeds = 60
+func eachMergeModel(t *testing.T, seeds uint64, run func(m *mergeModel)) {
 	server := compattest.Ours(t)
-	for seed := range uint64(seeds) {
+	for seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { run(newMergeModel(t, server, seed)) })
 	}
 }
 
 func TestEditsMergeAcrossRandomMigrationsThatKeepAllValues(t *testing.T) {
-	eachMergeModel(t, func(m *mergeModel) {
+	eachMergeModel(t, 60, func(m *mergeModel) {
 		for range m.IntN(4) {
 			m.migrate()
 		}
@@ -365,7 +398,7 @@ func TestEditsMergeAcrossRandomMigrationsThatKeepAllValues(t *testing.T) {
 }
 
 func TestRandomMergesPicksAndRevertsGiveTheModelsRowsOrClash(t *testing.T) {
-	eachMergeModel(t, func(m *mergeModel) {
+	eachMergeModel(t, 60**mergeSeeds, func(m *mergeModel) {
 		m.fork("x")
 		m.fork("y")
 		anyBranch := func() string { return []string{"main", "x", "y"}[m.IntN(3)] }

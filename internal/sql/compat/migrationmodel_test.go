@@ -45,9 +45,10 @@ type migrator struct {
 	*rand.Rand
 	// key follows the type of id.
 	key      string
+	branch   string
 	columns  speltColumns
 	meanings int
-	// past has the columns before each migration. The branch k0 marks the first, and so on.
+	// past has the columns before each migration. The branch main-k0 marks the first, and so on.
 	past  []speltColumns
 	story []string
 }
@@ -59,15 +60,15 @@ func (m *migrator) create(table string) string {
 // migrate adds one to the story, which comes directly, by a merge or by a squash, or else a revert of the last few.
 func (m *migrator) migrate() {
 	count := len(m.past)
-	m.story, m.past = append(m.story, fmt.Sprintf("CALL dolt_branch('k%d')", count)), append(m.past, slices.Clone(m.columns))
+	m.story, m.past = append(m.story, fmt.Sprintf("CALL dolt_branch('%s-k%d')", m.branch, count)), append(m.past, slices.Clone(m.columns))
 	switch route := m.IntN(7); {
 	case route == 0 && count > 0:
 		back := count - 1 - m.IntN(min(count, 3))
-		m.story, m.columns = append(m.story, fmt.Sprintf("CALL dolt_revert('k%d..HEAD', '--allow-empty')", back)), slices.Clone(m.past[back])
+		m.story, m.columns = append(m.story, fmt.Sprintf("CALL dolt_revert('%s-k%d..HEAD', '--allow-empty')", m.branch, back)), slices.Clone(m.past[back])
 	case route < 3:
-		merge := fmt.Sprintf("CALL dolt_merge('w%d', '%s')", count, []string{"--no-ff", "--squash"}[route%2])
-		m.story = slices.Concat(m.story, steps(fmt.Sprintf("CALL dolt_checkout('-b', 'w%d')", count)), m.statements(),
-			steps("CALL dolt_checkout('main')"), steps(fmt.Sprintf("CREATE TABLE apart%d (id INT)", count))[:m.IntN(2)], steps(merge))
+		merge := fmt.Sprintf("CALL dolt_merge('%s-w%d', '%s')", m.branch, count, []string{"--no-ff", "--squash"}[route%2])
+		m.story = slices.Concat(m.story, steps(fmt.Sprintf("CALL dolt_checkout('-b', '%s-w%d')", m.branch, count)), m.statements(),
+			steps("CALL dolt_checkout('"+m.branch+"')"), steps(fmt.Sprintf("CREATE TABLE %s%d (id INT)", m.branch, count))[:m.IntN(2)], steps(merge))
 	default:
 		m.story = append(m.story, m.statements()...)
 	}
@@ -128,7 +129,7 @@ func (w olderWrite) want(columns speltColumns) string {
 
 // newMigrator also gives the columns at the fork, and the writes that follow it. Row 4 has only NULLs, as may some columns.
 func newMigrator(seed uint64) (m *migrator, forked speltColumns, writes []olderWrite) {
-	m = &migrator{Rand: rand.New(rand.NewPCG(seed, 3)), columns: speltColumns{{1, "a"}, {2, "b"}, {3, "c"}}, meanings: 3}
+	m = &migrator{Rand: rand.New(rand.NewPCG(seed, 3)), columns: speltColumns{{1, "a"}, {2, "b"}, {3, "c"}}, meanings: 3, branch: "main"}
 	m.key = []string{"PRIMARY KEY", "PRIMARY KEY", "NOT NULL UNIQUE"}[m.IntN(3)]
 	m.story = steps(m.create("t"), "INSERT INTO t (id) VALUES (1), (2), (3), (4)")
 	for _, c := range m.columns {
@@ -156,7 +157,7 @@ func newMigrator(seed uint64) (m *migrator, forked speltColumns, writes []olderW
 }
 
 func TestNoValueIsLostOrMisplacedAcrossRandomMigrations(t *testing.T) {
-	const seeds = 120
+	seeds := 120 * int(*mergeSeeds)
 	server := compattest.Ours(t)
 	var merged, stated int
 	for seed := range uint64(seeds) {

@@ -91,17 +91,18 @@ func findConflictShape(ctx *sql.Context, p *vcs.Preview, name string) (string, c
 	if err != nil {
 		return "", conflictShape{}, err
 	}
-	name = sides.Name()
+	if name, err = p.NameToMerge(ctx, sides.Name()); err != nil {
+		return "", conflictShape{}, err
+	}
+	if compared, err := p.Columns(ctx, name); err != nil || compared.Base.Schema != nil {
+		return name, conflictShape{compared.Base, compared.Ours, compared.Theirs}, err
+	}
 	origin, err := table.DiffTable(ctx, p.Store, p.Base.Root, p.Base.Root, name, name)
 	if err != nil {
 		return "", conflictShape{}, err
 	}
 	columns := func(side table.DiffSide) table.Columns { return cmp.Or(side, sides.From, sides.To).Columns(ctx) }
-	base, err := p.BaseColumns(ctx, name)
-	if base.Schema == nil {
-		base = columns(origin.From)
-	}
-	return name, conflictShape{base, columns(sides.From), columns(sides.To)}, err
+	return name, conflictShape{columns(origin.From), columns(sides.From), columns(sides.To)}, nil
 }
 
 func (s conflictShape) schema() sql.Schema {

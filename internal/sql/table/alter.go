@@ -26,13 +26,31 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if err := change(definition); err != nil {
 		return err
 	}
+	l, err := definition.Build()
+	if err != nil {
+		return err
+	}
+	if err := checkAgainstQueries(ctx, table.layout, l); err != nil {
+		return err
+	}
+	next, err := t.reindexed(ctx, table, l)
+	if err != nil {
+		return err
+	}
+	if err := t.testNewChecks(ctx, table.layout, next.layout); err != nil {
+		return err
+	}
+	if err := t.root.redefine(ctx, t.name, next); err != nil {
+		return err
+	}
+	t.layout = next.layout
+	return nil
+}
+
+// reindexed gives a version of the table another layout for the same rows.
+func (t *Table) reindexed(ctx *sql.Context, table *contents, l *layout.Layout) (_ *contents, err error) {
 	next := table.copy()
-	if next.layout, err = definition.Build(); err != nil {
-		return err
-	}
-	if err := checkAgainstQueries(ctx, table.layout, next.layout); err != nil {
-		return err
-	}
+	next.layout = l
 	next.maps = next.maps[:1]
 	var prefixed []int
 	for _, index := range next.layout.Indexes {
@@ -47,24 +65,14 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 			entries, err = t.buildIndex(ctx, next, index)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		next.maps = append(next.maps, entries)
 		if same < 0 && index.Unique && index.HasPrefix {
 			prefixed = append(prefixed, len(next.maps)-2)
 		}
 	}
-	if err := t.checkPrefixes(ctx, next, prefixed); err != nil {
-		return err
-	}
-	if err := t.testNewChecks(ctx, table.layout, next.layout); err != nil {
-		return err
-	}
-	if err := t.root.redefine(ctx, t.name, next); err != nil {
-		return err
-	}
-	t.layout = next.layout
-	return nil
+	return next, t.checkPrefixes(ctx, next, prefixed)
 }
 
 // keepIndex takes entries over into a layout. If that leaves no sign that they may disagree with the rows, this is the
@@ -97,7 +105,7 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 	if index.Unique && (!old.Unique || len(old.Declared) != len(index.Declared)) {
 		return false
 	}
-	return slices.EqualFunc(old.Fields, index.Fields, func(a, b layout.KeyField) bool {
+	return slices.Equal(old.Directions, index.Directions) && slices.EqualFunc(old.Fields, index.Fields, func(a, b layout.KeyField) bool {
 		return a.Prefix == b.Prefix && a.Codec.Encoding == b.Codec.Encoding &&
 			(a.Column < 0 && b.Column < 0 ||
 				a.Column >= 0 && b.Column >= 0 && oldLayout.Columns[a.Column].Tag == l.Columns[b.Column].Tag)

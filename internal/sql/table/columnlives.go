@@ -34,6 +34,8 @@ type columnLife struct {
 	standsFor []uint64
 	// copyings are the steps by which it has come to count as others.
 	copyings []copying
+	// first is its definition when it was first seen.
+	first *layout.Column
 	// start is the default that the rows got when it was born.
 	start string
 	// again counts the columns of its name that were born on the way before it.
@@ -79,7 +81,7 @@ func startOf(c *layout.Column) string {
 }
 
 func newColumnLife(c *layout.Column, born bool, time int) columnLife {
-	life := columnLife{tag: c.Tag, born: born, names: []string{strings.ToLower(c.Name)}, start: startOf(c)}
+	life := columnLife{tag: c.Tag, born: born, first: c, names: []string{strings.ToLower(c.Name)}, start: startOf(c)}
 	if born {
 		life.bornAt = time
 	} else {
@@ -215,7 +217,7 @@ func (l *columnLives) birthOf(column *layout.Column, time int, leg Leg) columnLi
 			life.start = o.Text
 		case o.Kind == bornElsewhere:
 			life.tag, life.names, life.again = o.life.tag, o.life.names, o.life.again
-			life.folded, life.cause = o.life.folded, o.life.cause
+			life.first, life.folded, life.cause = o.life.first, o.life.folded, o.life.cause
 		}
 	}
 	for _, b := range l.buried {

@@ -54,7 +54,7 @@ func (c Choices) Merge(ctx *sql.Context, store Store, branches Branches) (Merged
 
 // winner names a side as r has them now. It is zero if the user has chosen none.
 func (r *rowMerger) winner() Side {
-	chosen := r.winners.of(r.name)
+	chosen := r.winners.of(r.nameInFlags)
 	if chosen == 0 || !r.swapped {
 		return chosen
 	}

@@ -206,6 +206,8 @@ type kinship struct {
 	isCopiedTwice bool
 	// names has all that the table has had on the two ways.
 	names []string
+	// fleeting has the names of the columns that the side has added and lost again.
+	fleeting []string
 	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
 	laterName string
 }
@@ -247,6 +249,11 @@ func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kin
 		return k, err
 	}
 	k.pair(was, is, isRelated, l.waysOverlap)
+	for _, gone := range is.buried {
+		if gone.isNew() {
+			k.fleeting = append(k.fleeting, gone.names...)
+		}
+	}
 	behind, behindErr := l.behind.lostCopy(ctx, was)
 	ahead, aheadErr := l.ahead.lostCopy(ctx, is)
 	k.isCopiedTwice = behind || ahead

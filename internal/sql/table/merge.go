@@ -68,7 +68,7 @@ func newMerger(ctx *sql.Context, store Store, b Branches) (*merger, error) {
 	if b.ToOurs == nil {
 		b.ToOurs, b.ToTheirs = oneStep(b.Base, b.Ours), oneStep(b.Base, b.Theirs)
 	}
-	m := &merger{root: root, branches: b}
+	m := &merger{root: root, branches: b, mergedTags: map[storedColumn]uint64{}}
 	var errs [3]error
 	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, b.Base)
 	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, b.Ours)
@@ -107,6 +107,10 @@ type merger struct {
 	pairings []Pairing
 	// statedSources has those of ours and of theirs, for each table that has taken some.
 	statedSources map[string][2][]int
+	// mergedTags has those in the result, for the tables whose schemas both sides have changed in different ways.
+	mergedTags map[storedColumn]uint64
+	// followed has the later names of the tables that have been merged across a rename.
+	followed set[string]
 	// replayable and retagged are as in Merged, for what has been merged so far.
 	replayable, retagged bool
 	editBytes            int
@@ -114,8 +118,8 @@ type merger struct {
 	preview *preview
 	// trial, if set, takes the rows that break a constraint, and the merge goes on.
 	trial *trial
-	// shape, if set, is only given the layout in which the rows of the base would be compared.
-	shape func(*layout.Layout)
+	// shape, if set, is only given the layouts in which the rows would be compared.
+	shape func(base, ours, theirs *layout.Layout)
 }
 
 // clash records one. It returns an error only once there are enough.
@@ -223,7 +227,7 @@ func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
 
 func (m *merger) trioNamed(ctx *sql.Context, name string) (t trio, _ error) {
 	var errs [3]error
-	t.merger, t.name = m, name
+	t.merger, t.name, t.nameInFlags = m, name, name
 	t.base, errs[0] = m.root.getFrom(ctx, m.base, name)
 	t.ours, errs[1] = m.root.getFrom(ctx, m.ours, name)
 	t.theirs, errs[2] = m.root.getFrom(ctx, m.theirs, name)
@@ -232,14 +236,17 @@ func (m *merger) trioNamed(ctx *sql.Context, name string) (t trio, _ error) {
 
 func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	t, err := m.trioNamed(ctx, name)
-	if err != nil {
+	if err != nil || m.followed[name] {
 		return err
 	}
 	m.replayable = m.replayable && m.isPlain(name, t.base, t.ours, t.theirs)
 	if m.mode == MergeBranches && t.ours != nil && t.theirs != nil && name != fragmentTable {
-		if err := t.identify(ctx); err != nil {
-			return err
-		}
+		err = t.identify(ctx)
+	} else if m.mode == MergeBranches && name != fragmentTable {
+		err = m.followRename(ctx, &t)
+	}
+	if name = t.name; err != nil {
+		return err
 	}
 	switch base, ours, theirs := t.base, t.ours, t.theirs; {
 	case t.byThem.isAsBefore(base, theirs):
@@ -294,16 +301,31 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 	retagged := r.trio
 	if err = r.chooseSide(ctx); err == nil {
 		err = r.mergeRows(ctx, stale)
+	} else if errors.Is(err, errDiverged) {
+		err, isRetagged = (&divergence{rowMerger: r}).merge(ctx, stored, stale), false
 	}
 	if errors.Is(err, errInconvertible) && len(r.advice) > 0 {
 		return m.clash("table %s: %v%s", r.name, err, r.advice[slices.Min(slices.Collect(maps.Keys(r.advice)))])
-	} else if isConflict(err) {
-		return m.clash("table %s: %v", r.name, err)
 	} else if err != nil || !isRetagged {
-		return err
+		return m.clashOrFail(r.name, err)
 	}
 	return m.restoreTags(ctx, stored, retagged)
 }
+
+// clashOrFail records an error that refuses a whole table, and returns any other.
+func (m *merger) clashOrFail(name string, err error) error {
+	if refusesTable(err) {
+		return m.clash("table %s: %v", name, err)
+	}
+	return err
+}
+
+func refusesTable(err error) bool {
+	_, isOfSchema := errors.AsType[schemaClash](err)
+	return isOfSchema || isRowClash(err)
+}
+
+var errDiverged = errors.New("both sides changed its schema")
 
 // chooseSide makes ours the side to edit: the one that changed the schema, or began the table anew.
 func (r *rowMerger) chooseSide(ctx *sql.Context) error {
@@ -325,7 +347,7 @@ func (r *rowMerger) chooseSide(ctx *sql.Context) error {
 	case r.keptAs != "":
 		return rowClash("one side changed its schema, and the other renamed it to " + r.keptAs + " and began a new one")
 	}
-	return rowClash("both sides changed its schema")
+	return errDiverged
 }
 
 // mergeFragments merges the table of views, which is absent from a side where it has no rows.
@@ -338,9 +360,9 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 	if base.layout.ID != ours.layout.ID || base.layout.ID != theirs.layout.ID {
 		return m.clash("table %s: the sides have it in the forms of different releases of Dolt", fragmentTable)
 	}
-	r := &rowMerger{trio: trio{merger: m, name: fragmentTable, base: base, ours: ours, theirs: theirs}}
+	r := &rowMerger{trio: trio{merger: m, name: fragmentTable, nameInFlags: fragmentTable, base: base, ours: ours, theirs: theirs}}
 	if err := r.mergeRows(ctx, nil); err != nil {
-		return err
+		return m.clashOrFail(fragmentTable, err)
 	}
 	merged, err := m.root.get(ctx, fragmentTable)
 	if merged != nil && merged.count == 0 {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
@@ -64,12 +65,69 @@ func withStart(l *layout.Layout, position int, start string) (*layout.Layout, er
 	})
 }
 
-func (r *rowMerger) findStart(ctx *sql.Context) error {
-	l, err := r.startLayout(ctx, r.ours.layout, r.byUs)
-	if r.start = r.writer.coder; err == nil && l != r.ours.layout {
-		r.start = newCoder(l, r.name, &r.root.storage)
+// freshLayout gives a required column that a side has added the constant default that it had then, as Django's AddField
+// leaves it. That is what the migration would have given any other row, unless it was only there until the column was filled.
+func (r *rowMerger) freshLayout(ctx *sql.Context, side *contents, k *kinship) (*layout.Layout, error) {
+	l := side.layout
+	start, err := r.startLayout(ctx, l, *k)
+	for i := 0; i < len(k.columns) && err == nil; i++ {
+		first := &start.Columns[i]
+		if k.sources[i] >= 0 || !isRequired(&l.Columns[i]) || first.Default == "" || hasVaryingDefault(first) {
+			continue
+		}
+		var isKept bool
+		if isKept, err = r.keepsStart(ctx, side, newCoder(start, r.name, &r.root.storage), i); isKept && err == nil {
+			l, err = withStart(l, i, first.Default)
+		}
 	}
-	return err
+	return l, err
+}
+
+// maxWitnesses bounds the rows that keepsStart reads.
+const maxWitnesses = 256
+
+// keepsStart reports whether at least half of the base's first rows that a side has still have a column's first default.
+func (r *rowMerger) keepsStart(ctx *sql.Context, side *contents, start *coder, at int) (bool, error) {
+	want, err := start.Default(ctx, at, make(sql.Row, len(start.layout.Columns)))
+	if err != nil {
+		return false, err
+	}
+	witnesses, err := r.base.maps[0].Tree(ctx, &r.root.storage, r.base.layout.Primary)
+	if err != nil {
+		return false, err
+	}
+	rows, balance := r.newBaseRows(side), 0
+	err = eachEntry(ctx, witnesses, 0, min(witnesses.Count(), maxWitnesses), func(old layout.Row) error {
+		own, err := rows.find(ctx, old)
+		if err != nil || !own.Exists() {
+			if side.layout.Keyless && r.standIn == nil { // where a row with another value is another row
+				balance--
+			}
+			return err
+		}
+		value, err := cell{rows.to, at, own}.value(ctx)
+		if balance--; isSameValue(ctx, value, want) {
+			balance += 2
+		}
+		return err
+	})
+	return balance >= 0, err
+}
+
+func (r *rowMerger) findStart(ctx *sql.Context) error {
+	coderOf := func(l *layout.Layout) *coder {
+		if l == r.ours.layout {
+			return r.writer.coder
+		}
+		return newCoder(l, r.name, &r.root.storage)
+	}
+	start, startErr := r.startLayout(ctx, r.ours.layout, r.byUs)
+	fresh, freshErr := r.freshLayout(ctx, r.ours, &r.byUs)
+	if err := cmp.Or(startErr, freshErr); err != nil {
+		return err
+	}
+	r.start, r.fresh = coderOf(start), coderOf(fresh)
+	return nil
 }
 
 // recallAdded takes a row of base, and that row and its values as convert gave them. It returns the row with our values
@@ -94,7 +152,7 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 	if err != nil {
 		return converted, err
 	} else if !ours.Exists() {
-		err = r.writer.coder.Compute(ctx, values, required)
+		err = r.fresh.Compute(ctx, values, required)
 		r.dropInvented(r.base.layout, values)
 		return converted, err
 	}
@@ -114,7 +172,7 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 
 // dropInvented sets the required columns that from lacks to NULL, so that the row is refused if it is to be stored.
 func (r *rowMerger) dropInvented(from *layout.Layout, values sql.Row) (dropped bool) {
-	to := r.ours.layout
+	to := r.fresh.layout
 	for i := range to.Columns {
 		if isRequired(&to.Columns[i]) && sameColumn(to, i, from) < 0 {
 			values[i], dropped = nil, true

@@ -182,10 +182,6 @@ func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func
 		r.base = emptyContents(to)
 		return nil
 	}
-	rows, err := base.maps[0].Tree(ctx, &r.root.storage, base.layout.Primary)
-	if err != nil {
-		return err
-	}
 	message := *to.Message
 	if !to.Keyless {
 		message.Indexes = nil
@@ -194,26 +190,7 @@ func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func
 	if err != nil {
 		return err
 	}
-	w := r.root.newWriter(r.name, emptyContents(bare))
-	defer w.abandon()
-	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
-		copies := uint64(1)
-		if base.layout.Keyless {
-			copies = copiesOf(row)
-		}
-		changed, err := change(w.coder, row)
-		for ; copies > 0 && err == nil && changed.Exists(); copies-- {
-			err = w.insertEncoded(ctx, changed)
-		}
-		return cmp.Or(err, ctx.Err())
-	})
-	var rewritten *contents
-	if err == nil {
-		rewritten, err = w.finish()
-	}
-	if err == nil {
-		rewritten, err = rewritten.settle(ctx, &r.root.storage)
-	}
+	rewritten, err := restater{r.root, r.name}.mapRows(ctx, base, bare, change)
 	if isRowClash(err) && !isConflict(err) {
 		return errRewritten
 	} else if err != nil {

@@ -54,6 +54,9 @@ func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
 }
 
 func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if base, theirs, err = r.withoutMisfits(ctx, base, theirs); err != nil {
+		return base, theirs, err
+	}
 	converted, added, err := r.convert(ctx, r.base.layout, r.start, base, nil)
 	if err == nil && added != nil {
 		converted, err = r.recallAdded(ctx, base, converted, added)
@@ -61,9 +64,9 @@ func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _
 	if err != nil {
 		return base, theirs, err
 	}
-	restated, values, err := r.convert(ctx, r.theirs.layout, r.writer.coder, theirs, added)
+	restated, values, err := r.convert(ctx, r.theirs.layout, r.fresh, theirs, added)
 	if err == nil && added == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
-		restated, _, err = r.convert(ctx, r.theirs.layout, r.writer.coder, theirs, values)
+		restated, _, err = r.convert(ctx, r.theirs.layout, r.fresh, theirs, values)
 	}
 	return converted, restated, err
 }

@@ -35,6 +35,9 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 				return keys, err
 			}
 		}
+		if err := m.withLaterNames(ctx, keys, sides[1], sides[2]); err != nil {
+			return keys, err
+		}
 		for i, key := range keys {
 			if !m.changesTablesOf(key) && (!keysChanged || hasForeignKey(sides[1], key)) {
 				continue

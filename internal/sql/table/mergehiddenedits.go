@@ -23,11 +23,12 @@ func (r *rowMerger) newHiddenEdits() hiddenEdits {
 	return hiddenEdits{r, [2]*backfills{r.newBackfills(r.ours, &r.byUs), r.newBackfills(r.theirs, &r.byThem)}}
 }
 
-// refuseInMigrated takes a row of the base, and the same in the layout that both sides have.
+// refuseInMigrated takes a row of the base, and the same with the columns of theirs.
 func (h hiddenEdits) refuseInMigrated(ctx *sql.Context, to *coder, row, migrated layout.Row) error {
+	homeIn := func(side *contents, at int) cell { return cell{to, sameColumn(side.layout, at, to.layout), migrated} }
 	for _, source := range h.byUs.unplaced {
 		for _, at := range h.possibleHomes() {
-			if err := h.refuse(ctx, row, source, cell{to, at, migrated}, h.advice[h.base.layout.Columns[source].Tag]); err != nil {
+			if err := h.refuse(ctx, row, source, homeIn(h.ours, at), h.advice[h.base.layout.Columns[source].Tag]); err != nil {
 				return err
 			}
 		}
@@ -35,7 +36,7 @@ func (h hiddenEdits) refuseInMigrated(ctx *sql.Context, to *coder, row, migrated
 	for _, side := range h.sides {
 		missed, err := side.missedBy(ctx, row)
 		for i := 0; i < len(missed) && err == nil; i++ {
-			err = h.refuse(ctx, row, missed[i].lost, cell{to, missed[i].home, migrated}, h.adviseBackfills(missed[i:]))
+			err = h.refuse(ctx, row, missed[i].lost, homeIn(side.rows.side, missed[i].home), h.adviseBackfills(missed[i:]))
 		}
 		if err != nil {
 			return err
@@ -60,7 +61,9 @@ func (h hiddenEdits) refuseInStale(ctx *sql.Context, to *coder, stale []int, row
 // side has the same there, the other must not have changed it, or deleted the row.
 func (h hiddenEdits) refuse(ctx *sql.Context, row layout.Row, source int, start cell, advice string) error {
 	lost := &h.base.layout.Columns[source]
-	if lost.SystemHidden || !lost.Generated && row.At(lost.Place) == nil && start.isNull() {
+	if start.at < 0 || h.ours.layout.ColumnByTag(start.column().Tag) < 0 { // only one side has that home
+		return nil
+	} else if lost.SystemHidden || !lost.Generated && row.At(lost.Place) == nil && start.isNull() {
 		return nil
 	}
 	var looksUntouched [2]bool

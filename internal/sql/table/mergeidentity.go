@@ -18,7 +18,8 @@ import (
 // trio is a table that both sides of a merge have. base is nil if they have it from different origins.
 type trio struct {
 	*merger
-	name               string
+	// name is that in the result. The user's flags have that of the branch which is merged into.
+	name, nameInFlags  string
 	base, ours, theirs *contents
 	byUs, byThem       kinship
 }
@@ -48,8 +49,14 @@ func (t *trio) identify(ctx *sql.Context) (err error) {
 		return err
 	}
 	t.base = base.contents
-	t.byUs, ourErr = b.ToOurs.relateForMerge(ctx, store, base, named{t.name, t.ours})
-	t.byThem, theirErr = b.ToTheirs.relateForMerge(ctx, store, base, named{t.name, t.theirs})
+	return t.relate(ctx, base, named{t.name, t.ours}, named{t.name, t.theirs})
+}
+
+// relate takes the trio's tables, with the names that each side has for them.
+func (t *trio) relate(ctx *sql.Context, base, ours, theirs named) error {
+	var ourErr, theirErr error
+	t.byUs, ourErr = t.branches.ToOurs.relateForMerge(ctx, t.root.store, base, ours)
+	t.byThem, theirErr = t.branches.ToTheirs.relateForMerge(ctx, t.root.store, base, theirs)
 	if err := cmp.Or(ourErr, theirErr); err != nil {
 		return err
 	}

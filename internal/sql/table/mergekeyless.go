@@ -143,7 +143,7 @@ func (r *rowMerger) unlessUnpaired(ctx *sql.Context, side *contents, clash error
 // are the answer.
 func (r *rowMerger) changedTwice(ctx *sql.Context) (bool, error) {
 	base, both := r.base, r.ours
-	if r.winners.of(r.name) != 0 {
+	if r.winner() != 0 {
 		return false, nil
 	}
 	if !both.layout.Keyless {

@@ -6,7 +6,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
+
+// storedColumn is one of a table on some side of a merge, which is known by the ID of its layout.
+type storedColumn struct {
+	table  string
+	layout chunk.Addr
+	tag    uint64
+}
 
 // withMergedTags gives the foreign keys of one side with the tags that their columns have in the merged tables.
 func (m *merger) withMergedTags(ctx *sql.Context, side *rootValue, keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
@@ -33,6 +41,16 @@ func (m *merger) retagEnd(ctx *sql.Context, side *rootValue, end *serial.Foreign
 	if own == nil || own.layout.ID == merged.layout.ID {
 		return err
 	}
+	end.Tags = slices.Clone(end.Tags)
+	isNoted := false
+	for i, tag := range end.Tags {
+		if later, found := m.mergedTags[storedColumn{name, own.layout.ID, tag}]; found {
+			end.Tags[i], isNoted = later, true
+		}
+	}
+	if isNoted {
+		return nil
+	}
 	t, err := m.trioNamed(ctx, name)
 	if err != nil || t.ours == nil || t.theirs == nil {
 		return err
@@ -54,7 +72,6 @@ func (m *merger) retagEnd(ctx *sql.Context, side *rootValue, end *serial.Foreign
 		return pairColumns(t.base.layout, table.layout, false, nil)
 	}
 	from, to := positionsIn(own), positionsIn(merged)
-	end.Tags = slices.Clone(end.Tags)
 	for i, tag := range end.Tags {
 		if at := own.layout.ColumnByTag(tag); at >= 0 && from[at] >= 0 && slices.Contains(to, from[at]) {
 			end.Tags[i] = merged.layout.Columns[slices.Index(to, from[at])].Tag

@@ -36,7 +36,11 @@ func TestATableThatOnlyGotTheNotesOfItsTypesMayBeDroppedByTheOtherSide(t *testin
 			require.NoError(t, err)
 			assert.Equal(t, gone, merged.Root)
 		}
-		_, err := Choices{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: edited, Theirs: gone})
-		assert.ErrorContains(t, err, "one side dropped it")
+		merged, err := Choices{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: edited, Theirs: gone})
+		if removal == "DROP TABLE t" {
+			assert.ErrorContains(t, err, "one side dropped it")
+		} else if assert.NoError(t, err) {
+			assert.Equal(t, f.commit(edited, removal), merged.Root)
+		}
 	}
 }

@@ -33,6 +33,10 @@ type rowMerger struct {
 	backfills *backfills
 	// start gives the columns that ours has added the values that they began with.
 	start *coder
+	// fresh gives them the values for a row that only theirs has.
+	fresh *coder
+	// narrowed has the columns that ours has given a type which lacks some of their values.
+	narrowed narrowing
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
@@ -60,23 +64,25 @@ func (r *rowMerger) swapSides() {
 // mergeRows takes the result of joinReplacements. It returns a rowClash if the table clashes as a whole.
 func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	m, name, base, ours, theirs := r.merger, r.name, r.base, r.ours, r.theirs
-	for _, side := range []*contents{ours, theirs} {
-		if reason, err := m.root.unmergeable(ctx, side); err != nil {
-			return err
-		} else if reason != "" {
-			return m.clash("table %s: both sides changed it, and it has %s", name, reason)
-		}
+	if err := r.refuseUnmergeable(ctx); err != nil {
+		return err
 	}
 	isInKey := func(position int) bool { return ours.layout.Columns[position].Place.InKey }
 	isMigratedAlike := ours.layout.ID == theirs.layout.ID && canMigrate(base.layout, ours.layout)
-	if !isMigratedAlike && !convertible(base.layout, ours.layout) || slices.ContainsFunc(r.byUs.replaced, isInKey) {
-		return errInconvertible
+	needsExactValues := !isMigratedAlike && !convertible(base.layout, ours.layout)
+	if needsExactValues && !r.mayNarrow() || slices.ContainsFunc(r.byUs.replaced, isInKey) {
+		return inconvertible(base.layout, ours.layout)
+	} else if needsExactValues {
+		r.narrowed = newNarrowing(base.layout, ours.layout)
 	}
 	if err := r.prepareBase(ctx, stale); err != nil {
 		return err
 	}
 	if m.shape != nil {
-		m.shape(r.base.layout)
+		if r.swapped {
+			ours, theirs = theirs, ours
+		}
+		m.shape(r.base.layout, ours.layout, theirs.layout)
 		return errPreviewEnded
 	}
 	if err := r.findFew(ctx); err != nil {
@@ -122,6 +128,17 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 		return err
 	}
 	return r.keep(ctx, merged)
+}
+
+func (r *rowMerger) refuseUnmergeable(ctx *sql.Context) error {
+	for _, side := range r.sides {
+		if reason, err := r.root.unmergeable(ctx, side); err != nil {
+			return err
+		} else if reason != "" {
+			return schemaClash("both sides changed it, and it has " + reason)
+		}
+	}
+	return nil
 }
 
 func (r *rowMerger) keep(ctx *sql.Context, merged *contents) error {

@@ -91,6 +91,17 @@ func (b Branches) Origins(ctx *sql.Context, store Store, merged chunk.Addr) ([]O
 	for name := range renames {
 		touched = append(touched, Origin{Table: name})
 	}
+	if len(renames) > 0 {
+		ours, err := b.ToOurs.renames(ctx, store)
+		if err != nil {
+			return nil, err
+		}
+		for name, former := range ours {
+			if _, isTouched := renames[former]; isTouched && former != name {
+				touched = append(touched, Origin{Table: name})
+			}
+		}
+	}
 	was, is, err := contentsAround(ctx, store, Step{From: b.Ours, To: merged}, touched)
 	if err != nil {
 		return nil, err
@@ -145,12 +156,23 @@ func (b Branches) brought(ctx *sql.Context, store Store, result named, was map[s
 	onBase := named{name: cmp.Or(former, t.name)}
 	var baseErr, theirErr error
 	onBase.contents, baseErr = base.get(ctx, onBase.name)
-	t.theirs, theirErr = theirs.get(ctx, t.name)
+	theirName := t.name
+	if t.theirs, theirErr = theirs.get(ctx, t.name); t.theirs == nil && theirErr == nil && was[t.name] != nil {
+		// Their changes may have followed a table that we have renamed.
+		if theirName, err = b.ToOurs.formerName(ctx, store, t.name); err != nil || theirName == "" {
+			return t, err
+		} else if kept, err := b.ToTheirs.formerName(ctx, store, theirName); err != nil || kept != theirName {
+			return t, err
+		}
+		onBase.name, t.ours.name = theirName, t.name
+		onBase.contents, baseErr = base.get(ctx, theirName)
+		t.theirs, theirErr = theirs.get(ctx, theirName)
+	}
 	if t.ours.contents = was[t.ours.name]; onBase.contents == nil || t.theirs == nil || t.ours.contents == nil {
 		return t, cmp.Or(baseErr, theirErr)
 	}
 	t.base = onBase.contents
-	if t.byThem, err = b.ToTheirs.relateForMerge(ctx, store, onBase, named{t.name, t.theirs}); err != nil ||
+	if t.byThem, err = b.ToTheirs.relateForMerge(ctx, store, onBase, named{theirName, t.theirs}); err != nil ||
 		t.layout.ID == t.ours.layout.ID && t.byThem.followsTags(t.base, t.theirs) && t.byThem.inexact == nil {
 		return t, err
 	}

@@ -67,7 +67,7 @@ func (p Pairing) Unused() error {
 
 // heedPairings lets the user's word outrank what the lineages have guessed.
 func (t *trio) heedPairings() error {
-	isOwn := func(p Pairing) bool { return strings.EqualFold(p.Table, t.name) }
+	isOwn := func(p Pairing) bool { return strings.EqualFold(p.Table, t.nameInFlags) }
 	own := slices.DeleteFunc(slices.Clone(t.pairings), func(p Pairing) bool { return !isOwn(p) })
 	if len(own) == 0 || t.byUs.sources == nil {
 		return nil
@@ -77,15 +77,16 @@ func (t *trio) heedPairings() error {
 	if !byUs && !byThem {
 		byUs, byThem = len(t.byUs.emptied) > 0, len(t.byThem.emptied) > 0
 	}
-	switch {
-	case !byUs && !byThem:
+	if !byUs && !byThem {
 		return own[0].Unused()
-	case byUs && byThem && (!hasSameNames(ours, theirs) || !slices.Equal(t.byUs.sources, t.byThem.sources)):
-		return own[0].errorf("both sides have changed the columns of %s, in different ways", t.name)
 	}
+	byBoth, areAlike := byUs && byThem, hasSameNames(ours, theirs) && slices.Equal(t.byUs.sources, t.byThem.sources)
 	for _, p := range own {
 		var err error
-		if byUs {
+		if byBoth {
+			byUs, byThem, err = t.sidesInDoubt(p, areAlike)
+		}
+		if byUs && err == nil {
 			err = t.byUs.heed(p, base, ours, byThem)
 		}
 		if byThem && err == nil {
@@ -102,6 +103,33 @@ func (t *trio) heedPairings() error {
 
 func hasSameNames(a, b *layout.Layout) bool {
 	return slices.EqualFunc(a.Columns, b.Columns, func(a, b layout.Column) bool { return a.Name == b.Name })
+}
+
+// sidesInDoubt gives those of which a pairing speaks, if both have changed the columns. It speaks of both only if they seem to
+// have done the same with that column.
+func (t *trio) sidesInDoubt(p Pairing, areAlike bool) (byUs, byThem bool, _ error) {
+	source := t.base.layout.ColumnByName(p.Old)
+	byUs, byThem = !t.byUs.surelyKeeps(source), !t.byThem.surelyKeeps(source)
+	if areAlike && byUs == byThem {
+		return true, true, nil
+	}
+	var guesses []string
+	for k, side := range t.sides {
+		guesses = append(guesses, "")
+		if at := slices.Index(k.sources, source); at >= 0 && source >= 0 {
+			guesses[len(guesses)-1] = side.layout.Columns[at].Name
+		}
+	}
+	if byUs == byThem && (!byUs || guesses[0] != guesses[1]) {
+		return false, false, p.errorf("both sides have changed the columns of %s, in different ways, and it is not known which is meant", t.name)
+	}
+	return byUs, byThem, nil
+}
+
+// surelyKeeps takes a position in the base.
+func (k *kinship) surelyKeeps(source int) bool {
+	at := slices.Index(k.sources, source)
+	return at >= 0 && !k.isGained(at) && !slices.Contains(k.emptied, at) && !k.unsure && !k.isCopiedTwice
 }
 
 // changesColumns reports whether a side has, or may have, other columns than the base.
@@ -173,10 +201,10 @@ func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, guessed int, m
 	for at, column := range side.Columns {
 		isFit := !column.Generated && !losesValues(old, &column)
 		if isFit && (at == guessed || mayBeHome(at) && len(flags) < maxAdvised) {
-			flags = append(flags, Pairing{t.name, old.Name, column.Name}.String()+" if it lives on there, or ")
+			flags = append(flags, Pairing{t.nameInFlags, old.Name, column.Name}.String()+" if it lives on there, or ")
 		}
 	}
-	return fmt.Sprintf(" (give %s%v if it is gone)", strings.Join(flags, ""), Pairing{t.name, old.Name, ""})
+	return fmt.Sprintf(" (give %s%v if it is gone)", strings.Join(flags, ""), Pairing{t.nameInFlags, old.Name, ""})
 }
 
 // refuseUnpaired is for a side whose columns cannot be paired at all, until the user has stated each one in doubt.
@@ -191,7 +219,7 @@ func (t *trio) refuseUnpaired() error {
 		var flags []string
 		for _, source := range k.inDoubt(t.base.layout) {
 			// The guessed pairing is not offered, since that is what may cross columns.
-			offer := Pairing{t.name, t.base.layout.Columns[source].Name, "NEW"}
+			offer := Pairing{t.nameInFlags, t.base.layout.Columns[source].Name, "NEW"}
 			if side.layout.ColumnByName(offer.Old) >= 0 {
 				offer.New = offer.Old
 			}

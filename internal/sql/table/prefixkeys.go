@@ -270,7 +270,7 @@ func (t *Table) checkPrefixes(ctx *sql.Context, table *contents, indexes []int) 
 	}
 	w := t.root.newWriter(t.name, table)
 	defer w.abandon()
-	return t.eachRow(ctx, func(row layout.Row) (err error) {
+	return t.root.eachRow(ctx, table, func(row layout.Row) (err error) {
 		for _, position := range indexes {
 			ix := w.indexes[position]
 			if ix.after, err = w.coder.IndexKey(ctx, ix.index, row, ix.after); err != nil {

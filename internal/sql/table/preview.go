@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"maps"
@@ -35,14 +36,8 @@ func Conflicts(ctx *sql.Context, store Store, branches Branches, name string, br
 	return func(yield func(Conflict, error) bool) {
 		m, err := newMerger(ctx, store, branches)
 		if err == nil {
-			m.preview = &preview{show: func(c Conflict) bool { return yield(c, nil) }, unshown: maps.Clone(broken[name])}
-			err = m.mergeTable(ctx, name)
-		}
-		if err == nil && len(m.clashes) == 0 && len(m.preview.unshown) > 0 { // only one side has changed the table
-			var stored trio
-			if stored, err = m.trioNamed(ctx, name); err == nil {
-				err = (&rowMerger{trio: stored}).listViolations(ctx)
-			}
+			m.preview = &preview{show: func(c Conflict) bool { return yield(c, nil) }}
+			err = m.previewTable(ctx, name, broken)
 		}
 		if err == nil && len(m.clashes) > 0 {
 			err = &ClashError{Clashes: m.clashes}
@@ -53,11 +48,34 @@ func Conflicts(ctx *sql.Context, store Store, branches Branches, name string, br
 	}
 }
 
-// BaseColumns gives those of Conflict.Base. They are zero if no row of the table can clash.
-func BaseColumns(ctx *sql.Context, store Store, branches Branches, name string) (columns Columns, _ error) {
+func (m *merger) previewTable(ctx *sql.Context, name string, broken Violations) error {
+	stored, err := m.trioNamed(ctx, name)
+	renamed, renamedErr := m.renamedTrio(ctx, name)
+	if err = cmp.Or(err, renamedErr); err != nil {
+		return err
+	} else if renamed != nil {
+		stored = *renamed
+	}
+	m.preview.unshown = maps.Clone(broken[stored.name])
+	delete(m.preview.unshown, wholeTable)
+	if err = m.mergeTable(ctx, name); err == nil && len(m.clashes) == 0 { // any that are left are of a table that one side left alone
+		err = (&rowMerger{trio: stored}).listViolations(ctx)
+	}
+	if whole, breaks := broken[stored.name][wholeTable]; breaks && err == nil && len(m.clashes) == 0 {
+		return m.clash("table %s: %s", stored.name, whole.reason)
+	}
+	return err
+}
+
+// ConflictColumns are those of the three versions in a Conflict.
+type ConflictColumns struct{ Base, Ours, Theirs Columns }
+
+// ColumnsOfConflicts gives none if no row of the table can clash.
+func ColumnsOfConflicts(ctx *sql.Context, store Store, branches Branches, name string) (columns ConflictColumns, _ error) {
 	m, err := newMerger(ctx, store, branches)
 	if err == nil {
-		m.shape = func(l *layout.Layout) { columns = DiffSide{Name: name, Layout: l}.Columns(ctx) }
+		of := func(l *layout.Layout) Columns { return DiffSide{Name: name, Layout: l}.Columns(ctx) }
+		m.shape = func(base, ours, theirs *layout.Layout) { columns = ConflictColumns{of(base), of(ours), of(theirs)} }
 		err = m.mergeTable(ctx, name)
 	}
 	if errors.Is(err, errPreviewEnded) {

@@ -17,6 +17,9 @@ const maxViolations = 10_000
 // Violations has the rows for which a merge would be refused, by table and stored key.
 type Violations map[string]map[string]brokenRow
 
+// wholeTable is the key for a constraint that is tested only once all rows are merged.
+const wholeTable = ""
+
 type brokenRow struct {
 	// layout is that of the key.
 	layout *layout.Layout

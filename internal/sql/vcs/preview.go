@@ -70,6 +70,12 @@ func (p *Preview) Tables(ctx *sql.Context) ([]string, error) {
 		}
 		names = append(names, name)
 	}
+	for i, name := range names {
+		var err error
+		if names[i], err = p.NameToMerge(ctx, name); err != nil {
+			return nil, err
+		}
+	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
 }
@@ -93,9 +99,14 @@ func (p *Preview) findViolations(ctx *sql.Context) error {
 	return err
 }
 
-// BaseColumns gives those of the base's rows in the conflicts. They are zero if there can be none.
-func (p *Preview) BaseColumns(ctx *sql.Context, name string) (table.Columns, error) {
-	return table.BaseColumns(ctx, p.Store, p.branches, name)
+// Columns gives those of the rows in the conflicts. They are zero if there can be none.
+func (p *Preview) Columns(ctx *sql.Context, name string) (table.ConflictColumns, error) {
+	return table.ColumnsOfConflicts(ctx, p.Store, p.branches, name)
+}
+
+// NameToMerge takes either name of a renamed table, and gives the one under which it clashes.
+func (p *Preview) NameToMerge(ctx *sql.Context, name string) (string, error) {
+	return p.branches.NameToMerge(ctx, p.Store, name)
 }
 
 const (

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
@@ -60,4 +61,64 @@ func Holds(to, from sql.Type) bool {
 
 func membersBeyond(of, other membered) []string {
 	return slices.DeleteFunc(slices.Clone(of.Values()), func(m string) bool { return slices.Contains(other.Values(), m) })
+}
+
+// Recollated gives a column as CONVERT TO CHARACTER SET would leave it, with the collation of another. It gives the column
+// itself unless both have characters and that succeeds.
+func (c *Column) Recollated(like *Column) *Column {
+	own, wanted := c.characterCollation(), like.characterCollation()
+	if own == wanted || own == sql.Collation_Unspecified || wanted == sql.Collation_Unspecified {
+		return c
+	}
+	typ, err := coerce.WithCollation(c.Codec.Type, wanted)
+	if err != nil {
+		return c
+	}
+	converted, stored := *c, *c.Column
+	converted.Column, converted.Codec.Type, stored.SQLType = &stored, typ, typeString(typ)
+	return &converted
+}
+
+// characterCollation is unspecified except for a text, an ENUM or a SET.
+func (c *Column) characterCollation() sql.CollationID {
+	if typ, ok := c.Codec.Type.(sql.TypeWithCollation); ok && typ.Collation() != sql.Collation_binary {
+		return typ.Collation()
+	}
+	return sql.Collation_Unspecified
+}
+
+// JoinWidenings gives the column whose type serves for two widenings of base: the wider one, or ours with the members
+// of both. One of them may also have changed its collation.
+func JoinWidenings(base, ours, theirs *Column) (_ serial.Column, ok bool) {
+	if was := base.characterCollation(); ours.characterCollation() == was {
+		ours = ours.Recollated(theirs)
+	} else if theirs.characterCollation() == was {
+		theirs = theirs.Recollated(ours)
+	}
+	base = base.Recollated(ours)
+	holds := func(to, from *Column) bool { return to.Bounds == from.Bounds && Holds(to.Codec.Type, from.Codec.Type) }
+	joined := *ours.Column
+	own, hasMembers := ours.Codec.Type.(membered)
+	switch {
+	case !holds(ours, base) || !holds(theirs, base):
+		return joined, false
+	case holds(ours, theirs):
+		return joined, true
+	case holds(theirs, ours):
+		return *theirs.Column, true
+	case !hasMembers:
+		return joined, false
+	}
+	members := slices.Concat(own.Values(), membersBeyond(theirs.Codec.Type.(membered), own))
+	var typ sql.Type
+	var err error
+	if types.IsEnum(ours.Codec.Type) {
+		typ, err = types.CreateEnumType(members, own.Collation())
+	} else {
+		typ, err = types.CreateSetType(members, own.Collation())
+	}
+	if err == nil {
+		joined.SQLType = typeString(typ)
+	}
+	return joined, err == nil
 }

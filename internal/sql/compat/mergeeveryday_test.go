@@ -1,0 +1,111 @@
+package compat_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+// addField is what Django runs for AddField(default=5).
+var addField = steps(alter("ADD w INT NOT NULL DEFAULT 5"), alter("ALTER w DROP DEFAULT"))
+
+const newRoad = "INSERT INTO t (id, v) VALUES (3, 3)"
+
+func TestANewRowGetsTheDefaultWithWhichARequiredColumnWasAdded(t *testing.T) {
+	const refused, merged = "non-nullable", "1,1000,road,5; 2,NULL,path,5; 3,3,NULL,5"
+	squashed := slices.Concat(steps("CALL dolt_checkout('-b', 'work')"), addField)
+	checkForks(t, twoRoads, map[string]forked{
+		"plainly":        {one: addField, other: steps(newRoad), rows: merged},
+		"beside a key":   {one: addField, other: steps(newRoad, alter("ADD KEY (v)")), rows: merged},
+		"beside a drop":  {one: addField, other: steps(newRoad, alter("DROP kind")), rows: "1,1000,5; 2,NULL,5; 3,3,5"},
+		"half run":       {one: addField, other: steps(addField[0], newRoad), rows: merged},
+		"edited since":   {one: append(addField[:2:2], "UPDATE t SET w = 6 WHERE id = 1"), other: steps(newRoad), rows: "1,1000,road,6" + merged[13:]},
+		"a placeholder":  {one: steps(addField[0], "UPDATE t SET w = id", addField[1]), other: steps(newRoad), clash: refused},
+		"filled later":   {one: append(addField[:2:2], "UPDATE t SET w = id"), other: steps(newRoad, alter("ADD KEY (v)")), clash: refused},
+		"never had one":  {one: steps(alter("ADD w INT NOT NULL")), other: steps(newRoad), clash: refused},
+		"one that moves": {one: steps(alter("ADD w INT NOT NULL DEFAULT (FLOOR(RAND()))"), addField[1]), other: steps(newRoad), clash: refused},
+	})
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, slices.Concat(twoRoads, steps("CALL dolt_branch('edit')"), squashed, steps("CALL dolt_checkout('main')",
+		"CALL dolt_merge('work', '--squash')", "USE `db/edit`", newRoad, "CALL dolt_merge('main')"))...)
+	assert.Equal(t, merged, conn.Ask("SELECT * FROM t"))
+}
+
+func TestABranchThatRanOnlyTheFirstOfTwoMigrationsMerges(t *testing.T) {
+	added, own := alter("ADD w INT"), "INSERT INTO t (id, w) VALUES (3, 9)"
+	checkForks(t, twoRoads, map[string]forked{
+		"another column": {
+			one: steps(added, alter("ADD x INT DEFAULT 4")), other: steps(added, own), rows: "1,1000,road,NULL,4; 2,NULL,path,NULL,4; 3,NULL,NULL,9,4",
+		},
+		"required later": {
+			one:   steps(added, "UPDATE t SET w = id", alter("MODIFY w BIGINT NOT NULL")),
+			other: steps(added, own), rows: "1,1000,road,1; 2,NULL,path,2; 3,NULL,NULL,9",
+		},
+		"a drop, and a key": {
+			one: steps(alter("DROP kind"), alter("ADD UNIQUE (v)")), other: steps(alter("DROP kind"), newRoad), rows: "1,1000; 2,NULL; 3,3",
+		},
+		"a drop, and a column": {
+			one: steps(alter("DROP kind"), added), other: steps(alter("DROP kind"), newRoad),
+			flag: "'--column=t.kind='", rows: "1,1000,NULL; 2,NULL,NULL; 3,3,NULL",
+		},
+		"a copy, and a drop": {
+			one: steps(added, "UPDATE t SET w = v", alter("DROP v")), other: steps(added, "UPDATE t SET w = v", own),
+			flag: "'--column=t.v='", rows: "1,road,1000; 2,path,NULL; 3,NULL,9",
+		},
+		"renamed later": {one: steps(added, alter("RENAME COLUMN w TO x")), other: steps(added, own), clash: "may be one, or two"},
+		"dropped later": {one: steps(added, alter("DROP w"), alter("ADD KEY (v)")), other: steps(added, own), clash: "each added a column w"},
+	})
+}
+
+func TestNoValueIsLostWhenBothSidesHaveChangedTheColumns(t *testing.T) {
+	const added, renamed = "ALTER TABLE t ADD w INT", "ALTER TABLE t RENAME COLUMN v TO speed"
+	moved := steps(alter("ADD x INT"), "UPDATE t SET x = v", alter("DROP v"))
+	reset := slices.Concat(moved, steps("UPDATE t SET x = NULL", alter("ADD KEY (kind)")))
+	checkForks(t, twoRoads, map[string]forked{
+		"a move beside a key": {
+			one: moved, other: steps(alter("ADD KEY (kind)"), newRoad), flag: "'--column=t.v=x'", rows: "1,road,1000; 2,path,NULL; 3,NULL,3",
+		},
+		"a move beside a column": {
+			one: moved, other: steps(added+" FIRST", newRoad), flag: "'--column=t.v=x'", rows: "NULL,1,road,1000; NULL,2,path,NULL; NULL,3,NULL,3",
+		},
+		"added again, beside an equal rename": {
+			one: steps(renamed, alter("DROP kind"), alter("ADD kind ENUM('road', 'path')")), other: steps(renamed, "INSERT INTO t VALUES (3, 3, 'road')"),
+			flag: "'--column=t.kind='", rows: "1,1000,NULL; 2,NULL,NULL; 3,3,NULL",
+		},
+		"an edit to the default of a column that both moved": {one: moved, other: reset, clash: "both sides dropped v"},
+		"two drops":    {one: steps(alter("DROP v")), other: steps(alter("DROP kind")), clash: "must first be dropped on both"},
+		"added again":  {one: steps(alter("DROP v"), alter("ADD v INT")), other: steps(alter("ADD KEY (v)")), clash: "in the place of v"},
+		"a late check": {one: steps(alter("ADD CHECK (v > 5)")), other: steps(alter("DROP kind"), newRoad), clash: "row [3]: Check constraint"},
+		"a late key":   {one: steps(alter("ADD UNIQUE (v)")), other: steps(alter("DROP kind"), "UPDATE t SET v = 1"), clash: "duplicate unique key"},
+		"two that vary": {
+			one: steps(alter("ADD a DOUBLE DEFAULT (RAND())")), other: steps(alter("ADD b DOUBLE DEFAULT (RAND())")), clash: "must first be added on both",
+		},
+	})
+}
+
+func TestFlagsNameARenamedTableAsTheBranchDoes(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, slices.Concat(twoRoads, steps("CALL dolt_branch('edit')", "RENAME TABLE t TO ways", "UPDATE ways SET v = 1",
+		"UPDATE `db/edit`.t SET v = 2", "CALL dolt_branch('try')"))...)
+	conn.Must(t, "USE `db/try`", "CALL dolt_merge('edit', '--ours', '--theirs=ways')")
+	assert.Equal(t, "2; 2", conn.Ask("SELECT v FROM ways"))
+	conn.Must(t, "USE `db/edit`")
+	assert.Contains(t, conn.Ask("CALL dolt_merge('main', '--ours', '--theirs=ways')"), "error 1146")
+	conn.Must(t, "CALL dolt_merge('main', '--ours', '--theirs=t')")
+	assert.Equal(t, "ways", conn.Ask("SHOW TABLES"))
+	assert.Equal(t, "1; 1", conn.Ask("SELECT v FROM ways"))
+}
+
+func TestALaterMergeKnowsWhatFollowedARename(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, how := range []string{"--no-ff", "--squash"} {
+		conn := server.Fresh(t)
+		conn.Must(t, slices.Concat(twoRoads, steps("CALL dolt_branch('again')", "RENAME TABLE t TO ways", "CALL dolt_branch('edit')",
+			"UPDATE `db/edit`.ways SET v = 5 WHERE id = 2", "ALTER TABLE `db/again`.t DROP v", "ALTER TABLE `db/again`.t ADD v INT",
+			"CALL dolt_merge('again', '"+how+"')"))...)
+		assert.Contains(t, conn.Ask("CALL dolt_merge('edit')"), "dropped that column and added one of the same name", how)
+	}
+}
