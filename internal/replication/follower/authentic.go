@@ -85,6 +85,21 @@ func (a *authenticity) knows(key *reflog.GroupKey, e *reflog.Entry) bool {
 	return true
 }
 
+// proveRun checks the signature of the last of some records. Its hash covers the entry before it, and so on, so those
+// need no check of their own.
+func (a *authenticity) proveRun(run []arrival) {
+	key, proved := a.key.Load(), run[len(run)-1].Entry
+	if key == nil || !a.knows(key, proved) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i := len(run) - 2; i >= 0 && run[i].Entry.Hash == proved.Prev; i-- {
+		proved = run[i].Entry
+		a.checked[proved.Position%protocol.MaxEarly] = proved.Hash
+	}
+}
+
 func (a *authenticity) list(hashes []reflog.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -139,6 +139,7 @@ func (l *link) run(ctx context.Context) {
 	for wait := l.redialPauses().Shortest; ; wait = l.redialPauses().After(wait) {
 		began, service := time.Now(), followService
 		service.Knocks = l.mayOnlyKnock(err)
+		wasCut := conn != nil || isUnanswered(err)
 		if err = nil; conn == nil {
 			// So late a link is no short cut, and a firewall may drop a standby's dials for good.
 			if conn, err = l.dial(ctx, service); l.isListed() {
@@ -146,6 +147,9 @@ func (l *link) run(ctx context.Context) {
 			}
 		}
 		if err == nil {
+			if wasCut {
+				l.f.transfer.Redial(l.address)
+			}
 			conn, err = l.converse(ctx, conn)
 		}
 		if ctx.Err() != nil {
@@ -347,7 +351,12 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, waiting *unchecked, 
 		if err != nil {
 			return err
 		}
-		return waiting.receive(ctx, f, arrival{Record: record, address: l.address, isFirstHand: isVoter})
+		next := arrival{Record: record, address: l.address, isFirstHand: isVoter}
+		if !isVoter && len(waiting.arrivals) < maxRun && conn.HasWaiting(kindRecord) {
+			waiting.add(next)
+			return nil
+		}
+		return waiting.receive(ctx, f, next)
 	case kindSignedRecord:
 		record, err := signedRecord(body).decode()
 		if err != nil {

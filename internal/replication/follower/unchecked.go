@@ -30,9 +30,19 @@ type unchecked struct {
 	awaited <-chan struct{}
 }
 
+// maxRun bounds the records that wait for a later one that has come with them, so that one signature proves all.
+const maxRun = 64
+
+func (u *unchecked) add(next arrival) {
+	u.arrivals, u.bytes = append(u.arrivals, next), u.bytes+recordSize(next.Record)
+}
+
 // receive is Follower.receive, after the records that wait.
 func (u *unchecked) receive(ctx context.Context, f *Follower, next arrival) error {
-	u.arrivals, u.bytes = append(u.arrivals, next), u.bytes+recordSize(next.Record)
+	u.add(next)
+	if u.awaited == nil && len(u.arrivals) > 1 && next.Entry.Position > f.store.Head().Position {
+		f.authenticity.proveRun(u.arrivals)
+	}
 	return u.flush(ctx, f)
 }
 

@@ -34,7 +34,10 @@ const (
 	// A node that catches up gets its bundles with their entries, which costs the least. But if after slowCatchUp it needs
 	// as long again, the last maxHurried entries go first. It has room to keep so many until their bundles come.
 	slowCatchUp = 2 * time.Second
-	maxHurried  = 8192
+	maxHurried  = 56_000
+	// One that subscribes longAbsence entries behind would spend seconds on their chunks, whatever its link. So it gets
+	// no bundle until it has been sent the head.
+	longAbsence = 8192
 )
 
 // Receipt tells an upstream how far its records have come. Each repeats the earlier ones, so any may be lost.
@@ -60,6 +63,8 @@ type window struct {
 	// so, and lasts until entries and detached bundles are both on time.
 	narrow, late bool
 	lateAt       time.Duration
+	// returning says that the follower has had a long absence, and has yet to be sent the head.
+	returning bool
 	// near is that of the latest receipt. rate may be nil.
 	near bool
 	rate func() float64
@@ -156,12 +161,13 @@ func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling
 	if w.late || w.narrow && w.shut {
 		w.least = lateWindow
 	}
+	w.returning = sent < head && (w.returning || sent == w.from && head-sent >= longAbsence)
 	switch {
 	case sent >= head:
 		w.entriesFirst, w.narrow, w.since, w.from = true, false, now, sent
 	case head-sent > maxHurried:
 		w.entriesFirst = false
-	case isSibling, w.narrow, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
+	case isSibling, w.narrow, w.returning, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
 		w.entriesFirst = true
 	}
 }
@@ -245,8 +251,10 @@ func (d *Downstream) NoteFree(now time.Duration) { d.window.freeAt = now }
 // follow as a shipment.
 func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) bool {
 	w := &d.window
-	if !w.open || !w.entriesFirst || d.wants != AllEntries {
+	if !w.entriesFirst || d.wants != AllEntries {
 		return false
+	} else if w.returning || !w.open {
+		return w.returning // no window counts these, or the link would go on detaching until they are all in
 	}
 	kind := w.flowFor(entry, size)
 	full := kind.isFull(now, w.least) && !w.keepsUp(now) || w.hasBacklog(now) || w.isTooLong(size) ||

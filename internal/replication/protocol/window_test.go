@@ -142,3 +142,20 @@ func TestABundleThatWouldFillAFarLinkByItselfIsDetached(t *testing.T) {
 	require.False(t, detaches(long, unknown, true))
 	require.False(t, detaches(leastWindow, slow/100, false))
 }
+
+func TestOnlyALongAbsenceDetachesAllThatWasMissed(t *testing.T) {
+	for missed, want := range map[reflog.Position]bool{longAbsence - 1: false, longAbsence: true, maxHurried + 1: false} {
+		d, position := NewDownstream("relay", status.Relay, NewCouriers([32]byte{})), reflog.Position(1)
+		require.NoError(t, d.Receive(time.Second, Up{Subscription: 1, Subscribe: new(position)}))
+		head := position + missed
+		detachesAfter := func(sent reflog.Position) bool {
+			d.Sent(position, sent)
+			position = sent
+			d.Cursor(time.Second, head)
+			return d.Detaches(time.Second, &reflog.Entry{Mark: reflog.Mark{Position: sent + 1}}, 100)
+		}
+		require.Equal(t, want, detachesAfter(position), missed)
+		require.Equal(t, missed >= longAbsence, detachesAfter(head-1), missed)
+		require.False(t, detachesAfter(head), missed)
+	}
+}

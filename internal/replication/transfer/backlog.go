@@ -24,6 +24,10 @@ type backlog struct {
 	mu      sync.Mutex
 	entries []*deferred
 	bytes   int
+	// awaiters has those that are the first to name their shipments, and awaiterOf the same by the first one's ID.
+	awaiters  []*deferred
+	awaiterOf map[uint64]*deferred
+	queues    refQueues
 	// crossedAt is the latest entry that may build on a shipment for another ref, as a merge does.
 	crossedAt reflog.Position
 	// shortfall is nil unless the latest Replay has left something to the fill that is under way.
@@ -44,9 +48,11 @@ type deferred struct {
 	at        time.Time
 	bundle    []byte
 	shipments []bundle.Reference
-	notice    bundle.Notice
-	targets   []chunk.Addr
-	// postponed says that its one shipment has not been asked for. The backlog's lock guards it.
+	// alone names a shipment with only this entry's bundle, if that is detached.
+	alone   bundle.Reference
+	notice  bundle.Notice
+	targets []chunk.Addr
+	// postponed says that an awaiter's one shipment has not been asked for. The backlog's lock guards it.
 	postponed bool
 	// replayed is closed when the entry has left the backlog.
 	replayed chan struct{}
@@ -67,6 +73,9 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference, post
 		postponed: postponed, at: time.Now(),
 		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
 	}
+	if len(shipments) == 1 && IsDetached(shipments[0]) {
+		d.alone = bundle.Reference{ID: detachedID(record.Entry.After(), record.Entry), After: record.Entry.After()}
+	}
 	b := &x.backlog
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -77,6 +86,13 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference, post
 		b.crossedAt = d.position
 	}
 	b.entries, b.bytes = append(b.entries, d), b.bytes+d.weight()
+	b.queues.add(d)
+	if len(shipments) > 0 && b.awaiterOf[shipments[0].ID] == nil {
+		if b.awaiterOf == nil {
+			b.awaiterOf = map[uint64]*deferred{}
+		}
+		b.awaiters, b.awaiterOf[shipments[0].ID] = append(b.awaiters, d), d
+	}
 	for b.bytes > maxBacklog {
 		b.dropFirst()
 	}
@@ -86,6 +102,11 @@ func (b *backlog) dropFirst() {
 	first := b.entries[0]
 	b.entries[0] = nil
 	b.entries, b.bytes = b.entries[1:], b.bytes-first.weight()
+	b.queues.remove(first)
+	if len(b.awaiters) > 0 && b.awaiters[0] == first {
+		b.awaiters[0], b.awaiters = nil, b.awaiters[1:]
+		delete(b.awaiterOf, first.shipments[0].ID)
+	}
 	close(first.replayed)
 }
 
@@ -196,8 +217,8 @@ func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.A
 func (x *Exchange) Supersede(ref reflog.Ref) (found bool) {
 	x.backlog.mu.Lock()
 	neededUntil := max(x.backlog.crossedAt, x.store.WholeAt())
-	for _, d := range x.backlog.entries {
-		if d.postponed && d.position > neededUntil && slices.Equal(d.notice.Refs, []reflog.Ref{ref}) {
+	for _, d := range x.backlog.awaiters {
+		if d.postponed && d.position > neededUntil && !isMixed(d.shipments[0]) && slices.Equal(d.notice.Refs, []reflog.Ref{ref}) {
 			d.postponed, found = false, true
 		}
 	}

@@ -73,7 +73,7 @@ func isMixed(shipment bundle.Reference) bool {
 	return IsDetached(shipment) && shipment.ID&mixedBit != 0
 }
 
-// A follower asks for a detached bundle when its turn is near: among the first fetchAhead of its refs, and the first
+// A follower asks for a detached shipment when its turn is near: among the first fetchAhead of its refs, and the first
 // maxFetching of all. So a backlog of any length takes no more shipments, and none of them waits until it is given up.
 const (
 	fetchAhead  = 64
@@ -88,11 +88,14 @@ func (x *Exchange) Postpones(record store.Record, shipments []bundle.Reference) 
 	notice, before, fetching := bundle.NoticeOf(shipments[0], record.Entry), 0, 0
 	x.backlog.mu.Lock()
 	defer x.backlog.mu.Unlock()
-	for _, d := range x.backlog.entries {
-		if len(d.shipments) > 0 && d.notice.Overlaps(notice) {
+	if first := x.backlog.awaiterOf[shipments[0].ID]; first != nil {
+		return first.postponed
+	}
+	for _, d := range x.backlog.awaiters {
+		if d.notice.Overlaps(notice) {
 			before++
 		}
-		if len(d.shipments) > 0 && !d.postponed {
+		if !d.postponed {
 			fetching++
 		}
 		if before >= fetchAhead || fetching >= maxFetching {
@@ -106,7 +109,7 @@ func (x *Exchange) Postpones(record store.Record, shipments []bundle.Reference) 
 func (x *Exchange) fetchPostponed() {
 	var due []*deferred
 	x.backlog.mu.Lock()
-	for _, d := range x.backlog.entries[:min(len(x.backlog.entries), fetchAhead)] {
+	for _, d := range x.backlog.awaiters[:min(len(x.backlog.awaiters), fetchAhead)] {
 		if d.postponed {
 			d.postponed, due = false, append(due, d)
 		}

@@ -65,3 +65,15 @@ func TestALoadThatRanOutOfPatienceIsLeftToItsSource(t *testing.T) {
 		require.Len(t, source.outbox, 1)
 	})
 }
+
+func TestOnlyTheSilentSessionsOfASourceThatIsBackAreDialledAgain(t *testing.T) {
+	onARelay(t, func(t *testing.T, x *Exchange) {
+		silent, heard, other := x.session("source", bulkService), x.session("source", urgentService), x.session("other", urgentService)
+		time.Sleep(2 * aliveInterval)
+		heard.heard()
+		x.Redial("source")
+		require.ErrorIs(t, context.Cause(silent.life), errSilent)
+		require.NoError(t, heard.life.Err())
+		require.NoError(t, other.life.Err())
+	})
+}

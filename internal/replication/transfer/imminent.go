@@ -32,6 +32,9 @@ func (x *Exchange) imminentFor() time.Duration {
 
 // awaitNearby returns a chunk that is on this node, or is about to be. Otherwise it returns nil.
 func (x *Exchange) awaitNearby(ctx context.Context, addr chunk.Addr) chunk.Packed {
+	if packed := x.awaitPull(ctx, addr); packed != nil {
+		return packed
+	}
 	for {
 		brought, left := x.brought.Next(), x.imminentFor()
 		if packed := x.nearby.peek(addr); packed != nil || left <= 0 {

@@ -54,8 +54,7 @@ func (x *Exchange) Expect(notice bundle.Notice, position reflog.Position) {
 // fetchShipment starts fetching a shipment, unless it is here or on its way, and takes a hold on it. It returns nil if
 // the node has no room for it. The caller holds the depot's lock.
 func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
-	if x.life.Err() != nil || notice.ID == 0 ||
-		x.depot.shipments[notice.ID] == nil && len(x.depot.shipments) >= maxShipments {
+	if !x.hasRoomFor(notice) {
 		return nil
 	}
 	s, isNew := x.open(notice)
@@ -66,6 +65,10 @@ func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
 		x.spawn(func() { s.spool.end(s.download()) })
 	}
 	return s
+}
+
+func (x *Exchange) hasRoomFor(notice bundle.Notice) bool {
+	return x.life.Err() == nil && notice.ID != 0 && (x.depot.shipments[notice.ID] != nil || len(x.depot.shipments) < maxShipments)
 }
 
 // download fills the spool. It returns nil when the spool has ended, or else the reason to give up. It asks only the

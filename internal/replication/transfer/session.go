@@ -67,8 +67,8 @@ type session struct {
 	// owedSince is when the server began to owe a frame. It is zero while none is owed.
 	owedSince time.Time
 	watchdog  *time.Timer
-	// aliveAt is when the latest kindAlive came, and fedAt when any other frame did.
-	aliveAt, fedAt time.Time
+	// aliveAt is when the latest kindAlive came, and fedAt when any other frame did. heardAt also counts a part of a frame.
+	aliveAt, fedAt, heardAt time.Time
 }
 
 type frame struct {
@@ -114,6 +114,20 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 		})
 	}
 	return s
+}
+
+// Redial is for a source that has answered a new connection after a silence. Those that are still silent would stay so until
+// their next retransmission, which TCP has put off for seconds by now.
+func (x *Exchange) Redial(address string) {
+	x.sessions.mu.Lock()
+	defer x.sessions.mu.Unlock()
+	for key, s := range x.sessions.open {
+		s.mu.Lock()
+		if key.address == address && min(time.Since(s.heardAt), time.Since(s.dialledAt)) > aliveInterval+s.slack() {
+			s.end(errSilent)
+		}
+		s.mu.Unlock()
+	}
 }
 
 func (all *sessions) forget(ended *session) {
@@ -312,7 +326,7 @@ func (s *session) answered(leave func()) {
 func (s *session) heard() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
+	switch s.heardAt = time.Now(); {
 	case len(s.calls) == 0:
 		s.owedSince = time.Time{}
 	case s.owedSince.IsZero():

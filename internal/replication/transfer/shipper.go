@@ -208,7 +208,12 @@ func (sh *shipper) start(request want) bool {
 		return false
 	}
 	// This may push the shipment to the caller, so it comes before the shipper's own lock.
-	s := sh.fetchShipment(request.Notice, "")
+	var s *Shipment
+	if sh.urgency == urgent {
+		s = sh.fetchUrgently(request.Notice)
+	} else {
+		s = sh.fetchShipment(request.Notice, "")
+	}
 	if s == nil {
 		return false
 	}

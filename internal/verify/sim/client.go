@@ -73,9 +73,11 @@ func (p *process) begin() *transaction {
 }
 
 // readAll begins to read every chunk of every branch, and then ends the transaction.
-func (tx *transaction) readAll() {
+func (tx *transaction) readAll() { tx.read(tx.w.checkRefs(tx.Name, tx.view, reflog.Selection{})...) }
+
+// read is readAll for some commits.
+func (tx *transaction) read(targets ...chunk.Addr) {
 	w, position := tx.w, tx.view.Head().Position
-	targets := w.checkRefs(tx.Name, tx.view, reflog.Selection{})
 	remoteReads, voterWasBehind := tx.follower.Status().RemoteReads, w.top.watchFor(position)
 	tx.tasks.Go(func() {
 		_, err := chunktest.Walk(tx.life, tx.view, targets...)
