@@ -34,6 +34,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [judging-a-source-by-its-data](judging-a-source-by-its-data.md): judging a source by its data
 - [a-region-under-strain](a-region-under-strain.md): why a lagging relay brought its region down, couriers, and seven more loops
 - [entries-go-first](entries-go-first.md): detaching bundles from a full link, and the brake on writers
+- [a-read-pulls-its-branch](a-read-pulls-its-branch.md): a quiet branch does not wait for a flood on others
+- [a-quick-return](a-quick-return.md): a node that was away gets its entries before their data
 - [one-protocol-version](one-protocol-version.md): why nodes of two versions refuse each other, and what that saved
 - [datagrams-under-the-connections](datagrams-under-the-connections.md): why far links carry a whole stream as datagrams with repair packets
 - [one-rule-for-slow-nodes](one-rule-for-slow-nodes.md): a node measures its own delay, and is left if that exceeds the detour
