@@ -1345,4 +1345,5 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The tests of summaries do not wait for the summarizer](test-outruns-the-summarizer.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
+| 3 | open | [A pusher's forged seal is believed](forged-seal-is-believed.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -158,6 +159,20 @@ func TestAFalseSealVouchesForNoOtherTable(t *testing.T) {
 		return message.Encode()
 	})).must("SELECT id FROM t WHERE n = 77")
 	require.Regexp(t, disagrees, f.open(damaged).ask("SELECT id FROM t WHERE n = 77"))
+}
+
+func TestAFalseSealHidesNoRow(t *testing.T) {
+	f := newFixture(t)
+	before := f.withNames("PRIMARY KEY (name), KEY ix (n)", "utf8mb4_0900_ai_ci", numberedNames(2500))
+	damaged := f.withIndexOf(f.commit(before, "UPDATE t SET n = 77777 WHERE id = 7"), before, "ix")
+	forged := f.withMessage(damaged, func(_ []byte, message serial.Table) []byte {
+		message.Seal = serial.Seal(0).With(0).With(1)
+		return message.Encode()
+	})
+	answer := f.open(forged).ask("SELECT id FROM t WHERE n = 77777")
+	knownbug.Open(t, "forged-seal-is-believed", "the search missed the row", func(t require.TestingT) {
+		require.NotEmpty(t, answer, "the search missed the row")
+	})
 }
 
 func TestASealBreaksIfTheSchemaIsChangedInPlace(t *testing.T) {
