@@ -149,7 +149,7 @@ var (
 		"h.neededWithoutViews()"}
 	leavesHome  = edit{"replication/protocol/near.go", "if inUse && !f.locality.isFar(u) &&", "if false && inUse && !f.locality.isFar(u) &&"}
 	noCouriers  = edit{"replication/protocol/siblings.go", "case s.isFar(u):", "case false && s.isFar(u):"}
-	attached    = edit{"replication/protocol/window.go", "if !w.open ||", "if true || !w.open ||"}
+	attached    = edit{"replication/protocol/window.go", "if !w.entriesFirst ||", "if true || !w.entriesFirst ||"}
 	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
 		"nil, false"}
 )
