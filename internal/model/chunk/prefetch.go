@@ -58,6 +58,11 @@ func Postpone(ctx context.Context, addr Addr) error {
 	return ErrPostponed
 }
 
+// OnlyNear returns a context, for one goroutine, in which a chunk that another node would have to send is ErrPostponed.
+func OnlyNear(ctx context.Context) context.Context {
+	return context.WithValue(ctx, dryRunKey{}, &dryRun{spent: MaxPrefetched})
+}
+
 // IsFar reports whether reading a chunk would wait for another node.
 func IsFar(ctx context.Context, remote Remote, addr Addr) bool {
 	run := &dryRun{asked: map[Addr]bool{}}

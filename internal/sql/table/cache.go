@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/boxes"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -23,16 +24,15 @@ type Cache struct {
 	foreignKeys *addrcache.Cache[[]serial.ForeignKey]
 	// located has the address of a table, or zero, by Name.in.
 	located *addrcache.Cache[chunk.Addr]
-	// covers, by a table's address, and extents are for a sieve.
-	covers  *addrcache.Cache[*tree.Cover]
-	extents *addrcache.Cache[extents]
+	boxes   *boxes.Cache
 }
 
 // NewCache returns a cache of about maxBytes, tree nodes included, which it takes only as it fills.
 func NewCache(maxBytes int64) *Cache {
-	const overhead, locatedBytes, extentBytes = 400, 80, 40
+	const overhead, locatedBytes = 400, 80
+	nodes := tree.NewCache(maxBytes * 10 / 16)
 	return &Cache{
-		nodes: tree.NewCache(maxBytes * 10 / 16),
+		nodes: nodes,
 		roots: addrcache.New(maxBytes/32, 512,
 			func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
 		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
@@ -40,13 +40,15 @@ func NewCache(maxBytes int64) *Cache {
 		foreignKeys: addrcache.New(maxBytes/128, 4<<10,
 			func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
 		located: addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
-		covers:  addrcache.New(maxBytes/128, 4<<10, func(c *tree.Cover) int { return overhead + c.Bytes() }),
-		extents: addrcache.New(maxBytes/16, 4<<10, func(e extents) int { return extentBytes * len(e) }),
+		boxes:   boxes.NewCache(maxBytes/10, nodes),
 	}
 }
 
 // Nodes is the part that keeps tree nodes, for others that read trees.
 func (c *Cache) Nodes() *tree.Cache { return c.nodes }
+
+// Boxes is the part that speeds up searches by place.
+func (c *Cache) Boxes() *boxes.Cache { return c.boxes }
 
 // Holds reports whether something that was decoded from a chunk is kept.
 func (c *Cache) Holds(addr chunk.Addr) bool {

@@ -7,50 +7,44 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
-	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/boxes"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// The rows of one place lie all over their table, so a search by place mostly waits for memory. It therefore takes
-// several entries from the index, and finds their rows together.
-
-// candidate is an entry of a spatial index that the cursor has passed.
-type candidate struct {
-	key tuple.Tuple
-	// row is zero if it has yet to be read.
-	row layout.Row
-	// unknown is zero unless the sieve wants to learn where the row lies.
-	unknown tree.Slot
-}
-
-// nextCandidate is nextRow for a span with a sieve. That stays the first until its last candidate is taken.
-func (r *Rows) nextCandidate(ctx *sql.Context, box *cellSearch) (_ layout.Row, err error) {
-	if len(box.candidates) == 0 && !box.ended {
+// nextCandidate is nextRow for a search by place. Its span stays the first until its last candidate is taken.
+func (r *Rows) nextCandidate(ctx *sql.Context, box *cellSearch) (layout.Row, error) {
+	if len(box.candidates) == 0 && !box.ended && (r.cursor != nil || !r.takeFromBoxes(ctx, box)) {
 		if err := r.gatherCandidates(ctx, box); err != nil {
 			return layout.Row{}, err
 		}
 	}
 	if len(box.candidates) == 0 {
 		box.ended = false
-		box.sieve.publish()
 		r.finishSpan()
 		return layout.Row{}, nil
 	}
 	c := &box.candidates[0]
-	if box.candidates = box.candidates[1:]; c.row.Exists() {
-		err = c.row.Check()
-	} else {
-		c.row, err = r.rowOf(ctx, layout.Row{Key: c.key})
+	if box.candidates = box.candidates[1:]; c.Row.Exists() {
+		return c.Row, c.Row.Check()
 	}
-	if err != nil || !c.row.Exists() || c.unknown.Leaf.IsZero() {
-		return c.row, err
-	}
-	if mayMeet, err := box.sieve.learn(ctx, r, c, &box.area); !mayMeet {
-		return layout.Row{}, err
-	}
-	return c.row, nil
+	return r.rowOf(ctx, layout.Row{Key: c.Entry})
 }
 
+// takeFromBoxes gets all candidates of a span, or none. Boxes know only stored versions, and a cold read has its scout.
+func (r *Rows) takeFromBoxes(ctx *sql.Context, box *cellSearch) bool {
+	if box.boxes == nil || r.table.addr.IsZero() || r.isCold() {
+		return false
+	}
+	box.candidates, box.ended = box.boxes.Search(ctx, boxes.Table{
+		Addr: r.table.addr, Layout: r.table.layout, Index: r.index, Storage: r.storage,
+		Rows: &r.table.maps[0], Entries: &r.table.maps[r.position],
+	}, &box.area, box.room[:0])
+	box.room = box.candidates
+	return box.ended
+}
+
+// gatherCandidates takes several entries from the index. The rows of one place lie all over their table, so reading
+// them mostly waits for memory, and is quicker for several together.
 func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 	var rowKeys [tree.FoundTogether][]byte
 	spans, gathered, keyBytes := r.spans, box.room[:0], box.keyBytes[:0]
@@ -66,15 +60,19 @@ func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 		r.rowKey = r.index.AppendRowKey(r.rowKey[:0], entry.Key)
 		keyBytes = append(keyBytes, r.rowKey...)
 		rowKeys[len(gathered)] = keyBytes[len(keyBytes)-len(r.rowKey):]
-		gathered = append(gathered, candidate{key: entry.Key})
-		if slot := r.cursor.Slot(); box.coarse && !box.sieve.knows(slot) {
-			gathered[len(gathered)-1].unknown = slot
-		}
-	}
-	found := box.sieve.rows.FindCached(ctx, rowKeys[:len(gathered)])
-	for i := range gathered {
-		gathered[i].row = layout.Row{Key: found[i].Key, Value: found[i].Value}
+		gathered = append(gathered, boxes.Hit{Entry: entry.Key})
 	}
 	box.candidates, box.room, box.keyBytes = gathered, gathered, keyBytes
+	if r.table.maps[0].Pending() > 0 || len(gathered) == 0 {
+		return turns.Step(ctx)
+	}
+	rows, err := r.table.maps[0].Sorted(ctx, r.storage, r.table.layout.Primary)
+	if err != nil {
+		return err
+	}
+	found := rows.FindCached(ctx, rowKeys[:len(gathered)])
+	for i := range gathered {
+		gathered[i].Row = layout.Row{Key: found[i].Key, Value: found[i].Value}
+	}
 	return turns.Step(ctx)
 }

@@ -2,10 +2,10 @@ package table
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/table/boxes"
 )
 
 // cellSearch selects the cells of a spatial index that may hold shapes which meet an area.
@@ -16,17 +16,15 @@ import (
 // shapes are there too.
 type cellSearch struct {
 	area geometry.Area
-	// sieve, unless it is nil, drops some entries of the selected cells.
-	sieve *sieve
+	// boxes, unless it is nil, is asked first, and may know the shapes without a search of the index.
+	boxes *boxes.Cache
 	// from is the cell that was last asked about. The rectangles are for its level.
 	from       tuple.Cell
 	selected   bool
 	rectangles []rectangle
-	// coarse is set if that level's cells are so large that many of their shapes miss the area.
-	coarse bool
 
 	// candidates wait to be read, and ended says that the index has no more. The rest is memory for gathering them.
-	candidates, room []candidate
+	candidates, room []boxes.Hit
 	ended            bool
 	keyBytes         []byte
 }
@@ -62,16 +60,11 @@ func (s *cellSearch) next(from tuple.Cell) tuple.Cell {
 }
 
 func (s *cellSearch) startAt(from tuple.Cell) {
-	s.rectangles, s.coarse = s.rectangles[:0], false
-	for _, box := range s.area.Boxes {
-		// Adjacent longitudes are at most 2^-45 degrees apart, and a cell is 2^level of them wide.
-		parts, count := box.VertexBoxes(math.Ldexp(1, int(from[0])-45))
-		for _, part := range parts[:count] {
-			part = part.AsStored()
-			r := rectangle{Box: tuple.Box{MinX: part.West, MinY: part.South, MaxX: part.East, MaxY: part.North}}
-			r.advance(from)
-			s.rectangles, s.coarse = append(s.rectangles, r), s.coarse || r.isNarrowAt(from[0])
-		}
+	s.rectangles = s.rectangles[:0]
+	for box := range boxes.Rectangles(&s.area, int(from[0])) {
+		r := rectangle{Box: box}
+		r.advance(from)
+		s.rectangles = append(s.rectangles, r)
 	}
 }
 
@@ -80,13 +73,4 @@ func (r *rectangle) advance(from tuple.Cell) {
 	if r.next, found = r.NextCell(from); !found {
 		r.next = tuple.Cell{tuple.TopLevel + 1}
 	}
-}
-
-// isNarrowAt reports whether the rectangle spans only a few cells of a level, one way or the other.
-func (r *rectangle) isNarrowAt(level byte) bool {
-	const fewCells, mantissaBits = 4, 52
-	narrow := func(low, high float64) bool {
-		return high-low < fewCells*math.Ldexp(max(-low, high), int(level)-mantissaBits)
-	}
-	return level > 0 && (narrow(r.MinX, r.MaxX) || narrow(r.MinY, r.MaxY))
 }

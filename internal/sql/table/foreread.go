@@ -41,7 +41,7 @@ func (r *Rows) nextRow(ctx *sql.Context) (row layout.Row, _ error) {
 		}
 		return row, nil
 	}
-	if box := r.spans[0].box; box != nil && box.sieve != nil && !r.covering {
+	if box := r.spans[0].box; box != nil && !r.covering {
 		return r.nextCandidate(ctx, box)
 	}
 	entry, err := r.nextEntry(ctx, &r.spans[0])

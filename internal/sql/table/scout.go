@@ -69,8 +69,8 @@ func (r *Rows) scout(ctx *sql.Context, count int) error {
 	}
 	var entries []layout.Row
 	if box := spans[0].box; box != nil {
-		for _, c := range box.candidates {
-			entries = append(entries, layout.Row{Key: c.key})
+		for _, c := range box.candidates[:min(count, len(box.candidates))] {
+			entries = append(entries, layout.Row{Key: c.Entry})
 		}
 		if box.ended {
 			scout.finishSpan()

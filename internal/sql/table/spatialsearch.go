@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
@@ -71,8 +69,7 @@ func (t *Table) spansOver(ctx *sql.Context, table *contents, position int, area 
 	if other, err := t.isInOtherSystem(ctx, table, index.Declared[0], area.SRID); other || err != nil {
 		return 0, []span{{}}, err
 	}
-	sieve, err := t.newSieve(ctx, table, index)
-	return position, []span{{box: &cellSearch{area: area, sieve: sieve}}}, err
+	return position, []span{{box: &cellSearch{area: area, boxes: t.root.store.Cache.boxes}}}, nil
 }
 
 // isInOtherSystem lets the first row stand for a column that declares no SRID. A search in the wrong system must fail
@@ -102,17 +99,7 @@ func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
 		}
 		next := box.next(tuple.Cell(field))
 		if next == tuple.Cell(field) {
-			if !box.coarse || box.sieve == nil {
-				return nil
-			}
-			misses := box.sieve.misses(r.cursor.Slot(), &box.area)
-			if misses == 0 {
-				return nil
-			}
-			if err := cmp.Or(turns.SmallStep(ctx), r.cursor.Pass(ctx, misses)); err != nil {
-				return err
-			}
-			continue
+			return nil
 		}
 		reached := func(key []byte) (bool, error) { return bytes.Compare(tuple.Tuple(key).Field(0), next[:]) >= 0, nil }
 		if err := r.cursor.SkipTo(ctx, reached); err != nil {

@@ -68,6 +68,7 @@ type Repo struct {
 // Each may also have maxBytes of temporary files in tempDir.
 func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	tables := table.NewCache(cacheBytes)
+	tables.Boxes().SpillTo(tempDir, cacheBytes)
 	caching := node.Caching()
 	if caching != nil {
 		caching.Consult(tables.Holds)

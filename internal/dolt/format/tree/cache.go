@@ -65,6 +65,20 @@ func (c *Cache) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 	return nil, chunk.Missing(addr)
 }
 
+// Keep lets bytes that were derived from leaves compete with them for room. The name must be no chunk's address.
+func (c *Cache) Keep(name chunk.Addr, derived []byte) { c.leaves.Set(name, &Node{data: derived}) }
+
+// Wants reports whether such bytes are worth keeping, if they are cheap to get again.
+func (c *Cache) Wants(name chunk.Addr) bool { return c.leaves.Wants(name) }
+
+// Kept returns what Keep was given, or nil.
+func (c *Cache) Kept(name chunk.Addr) []byte {
+	if n := c.get(name, true); n != nil {
+		return n.data
+	}
+	return nil
+}
+
 // Source is where nodes come from.
 type Source struct {
 	Chunks chunk.Getter

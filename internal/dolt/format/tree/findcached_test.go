@@ -52,7 +52,9 @@ func TestACursorSkipsToWhereASeekWouldPutIt(t *testing.T) {
 			sought, err := rows.SeekKey(t.Context(), key)
 			require.NoError(t, err)
 			require.NoError(t, skipping.SkipTo(t.Context(), func(k []byte) (bool, error) { return bytes.Compare(k, key) >= 0, nil }))
-			require.Equal(t, sought.Slot(), skipping.Slot())
+			if require.Equal(t, sought.Valid(), skipping.Valid()); sought.Valid() {
+				require.Equal(t, sought.Key(), skipping.Key())
+			}
 			require.Equal(t, sought.Ordinal(), skipping.Ordinal())
 		}
 	})

@@ -25,52 +25,6 @@ func (a *Area) Add(other Area) {
 	}
 }
 
-// Extent is about where a shape lies, in few bytes. It takes in the shape's box.
-type Extent struct {
-	srid                     uint32
-	west, south, east, north float32
-}
-
-// Anywhere is an extent that every area may meet.
-var Anywhere = Extent{west: float32(math.Inf(-1)), south: float32(math.Inf(-1)), east: float32(math.Inf(1)), north: float32(math.Inf(1))}
-
-// NewExtent rounds a box outwards. That never passes a pole or the date line, which a float32 holds exactly.
-func NewExtent(srid uint32, b Box) Extent {
-	e := Extent{srid, roundDown(b.West), roundDown(b.South), -roundDown(-b.East), -roundDown(-b.North)}
-	if b.West > b.East && e.west <= e.east { // its ends have met behind the globe
-		e.west, e.east = -180, 180
-	}
-	return e
-}
-
-func roundDown(x float64) float32 {
-	near := float32(max(-math.MaxFloat32, min(x, math.MaxFloat32)))
-	if float64(near) > x {
-		return math.Nextafter32(near, Anywhere.west)
-	}
-	return near
-}
-
-// MayMeet is also true for a shape of another system, which is for a function to report.
-func (a *Area) MayMeet(shape *Extent) bool {
-	box := Box{West: float64(shape.west), South: float64(shape.south), East: float64(shape.east), North: float64(shape.north)}
-	for i := range a.Boxes {
-		b := &a.Boxes[i]
-		if b.South <= box.North && box.South <= b.North && (!isBeside(b, &box) && b.Intersects(box) || sharePole(*b, box)) {
-			return true
-		}
-	}
-	return a.Everywhere || a.SRID != shape.srid
-}
-
-// isBeside is a quick test that never errs when it says yes: the boxes share no longitude.
-func isBeside(a, b *Box) bool {
-	if a.West > b.West {
-		a, b = b, a
-	}
-	return a.West <= a.East && a.East < b.West && b.West <= b.East && b.East-a.West < 359
-}
-
 func (a Area) String() string {
 	switch {
 	case a.Everywhere:

@@ -1,0 +1,63 @@
+package boxes
+
+import (
+	"cmp"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/disk"
+)
+
+// ring is a file in which new bytes take the place of the oldest. It has no name, so no later process reads it, and it is
+// never synced. A position counts all bytes that came before. It is safe for concurrent use.
+type ring struct {
+	dir string
+
+	mu sync.Mutex
+	// file is opened by the first write, which also settles the size.
+	file *os.File
+	size int64
+	end  atomic.Int64
+}
+
+// write returns the position of data, or -1.
+func (r *ring) write(data []byte) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	length := int64(len(data))
+	if r.file == nil && !r.open() || length > r.size {
+		return -1
+	}
+	position := r.end.Load()
+	if position%r.size+length > r.size {
+		position += r.size - position%r.size
+	}
+	if disk.CheckScratch(disk.System, r.dir, length) != nil { // the node's data needs the room more
+		r.end.Store(position + r.size)
+		_ = r.file.Truncate(0)
+		return -1
+	}
+	r.end.Store(position + length)
+	if _, err := r.file.WriteAt(data, position%r.size); err != nil {
+		return -1
+	}
+	return position
+}
+
+func (r *ring) open() bool {
+	const shareOfFree = 10
+	if free, _, err := disk.System.Space(cmp.Or(r.dir, os.TempDir())); err == nil {
+		r.size = min(r.size, int64(free/shareOfFree))
+	}
+	var err error
+	r.file, err = atomicfile.Anonymous(r.dir)
+	return err == nil
+}
+
+// read takes a position within what a write was given. It fails if that has been overwritten, even meanwhile.
+func (r *ring) read(into []byte, position int64) bool {
+	_, err := r.file.ReadAt(into, position%r.size)
+	return err == nil && r.end.Load() <= position+r.size
+}
