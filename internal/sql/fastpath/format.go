@@ -6,7 +6,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/spatial"
 )
 
 // formats are the functions that may write out a shape of the result, with the kind of their optional argument.
@@ -25,9 +27,15 @@ func (it *item) readFormat(call *sqlparser.FuncExpr) (ok bool) {
 	return ok && (len(args) == 1 || it.arg != noSlot)
 }
 
+// format writes out the shapes of one output. Its call is nil for any other output.
+type format struct {
+	call   sql.Expression
+	writer spatial.Writer
+}
+
 // loadFormats reports false for an argument that would have to be converted.
 func (r *run) loadFormats() bool {
-	r.formats = append(r.formats[:0], make([]sql.Expression, len(r.plan.outputs))...)
+	r.formats = append(r.formats[:0], make([]format, len(r.plan.outputs))...)
 	for i := range r.plan.outputs {
 		o := &r.plan.outputs[i]
 		if o.format == "" {
@@ -41,7 +49,7 @@ func (r *run) loadFormats() bool {
 		if err != nil || args[len(args)-1] == nil {
 			return false
 		}
-		r.formats[i] = call
+		r.formats[i] = format{call, spatial.NewWriter(call)}
 	}
 	return true
 }
@@ -56,15 +64,17 @@ func (r *run) appendOutput(dst []byte, i int, field []byte) (_ []byte, found boo
 }
 
 func (r *run) appendField(dst []byte, i int, field []byte) ([]byte, error) {
-	from, call := r.plan.outputs[i].from, r.formats[i]
-	reader := &r.inputs[from.source].reader
-	if call == nil {
-		return reader.AppendText(r.ctx, dst, from.position, field)
+	o, call := &r.plan.outputs[i], r.formats[i].call
+	if o.isDistance {
+		text, err := scalar.WireValue(r.ctx, types.Float64, dst[len(dst):], tuple.Float(field))
+		return append(dst, text.Raw()...), err
+	} else if call == nil {
+		return r.inputs[o.from.source].reader.AppendText(r.ctx, dst, o.from.position, field)
 	}
-	value, err := reader.Decode(r.ctx, from.position, field)
-	if err == nil {
-		value, err = call.Eval(r.ctx, sql.Row{value})
+	if written, ok := r.formats[i].writer.Append(r.ctx, dst, r.storedShape(o.from, field), &r.plain); ok {
+		return written, nil
 	}
+	value, err := r.evaluate(call, o.from, field)
 	if err != nil {
 		return nil, r.failure(err)
 	}

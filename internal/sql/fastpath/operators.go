@@ -59,7 +59,7 @@ type bound struct {
 func (p *planner) newLookup(a *path, next operator) *lookup {
 	l := &lookup{
 		source: a.source, index: a.index, reverse: a.reverse, tags: p.tagConditions(a.rest), tests: p.tests(a.rest),
-		optional: p.sources[a.source].optional, whole: a.rank() == 0, next: next,
+		optional: p.sources[a.source].optional, whole: a.rank() == 0 && !a.widens, next: next,
 	}
 	keyColumn := func() column { return column{a.source, a.index.Declared[len(l.equal)]} }
 	for _, t := range a.equal {
@@ -146,6 +146,8 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 			return false, err
 		}
 		query.Area = &search.area
+	} else if l.index.Spatial {
+		query.Area = &r.measuring.area
 	}
 	rows, err := reader.Select(r.ctx, query)
 	for err == nil {
@@ -179,12 +181,7 @@ func (l *lookup) shapeCodec(reader *table.Reader) layout.Codec {
 }
 
 func (l *lookup) relates(r *run, search *spatialSearch) (bool, error) {
-	shape, err := r.inputs[l.source].reader.Decode(r.ctx, l.index.Declared[0], r.row[l.shape])
-	if err != nil {
-		return false, r.failure(err)
-	}
-	search.row[0] = shape
-	result, err := search.call.Eval(r.ctx, search.row)
+	result, err := r.evaluate(search.call, column{l.source, l.index.Declared[0]}, r.row[l.shape])
 	return result == true, r.failure(err)
 }
 

@@ -15,6 +15,8 @@ type path struct {
 	list, lower, upper *term
 	relation           *term
 	reverse            bool
+	// widens marks a search of a spatial index for the nearest rows.
+	widens bool
 	// rest must hold for a row to match. after are tested on joined rows, even on those that a LEFT JOIN made up.
 	rest, after []term
 	// certain marks the path that the engine takes too, or one with a single row, if there is no other source.

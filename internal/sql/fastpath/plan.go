@@ -31,6 +31,8 @@ type plan struct {
 	lists         []*list
 	tagConditions []tagCondition
 	registers     int
+	// measure is nil unless the rows are sorted by a distance.
+	measure *measure
 	// first is nil for a SELECT of functions alone.
 	first operator
 	// streams marks a plan that shows each row as it reads it. Any other sends nothing until it has read all.
@@ -84,7 +86,7 @@ type term struct {
 // fit returns nil unless operators can give the rows that the engine would.
 func (t *template) fit(layouts []*layout.Layout) *plan {
 	p := &planner{template: t, plan: &plan{}, layouts: layouts, loaded: make(map[column]register)}
-	if slices.ContainsFunc(layouts, needsEngine) || !p.bindItems() || !p.bindOrder() {
+	if slices.ContainsFunc(layouts, needsEngine) || !p.bindDistance() || !p.bindItems() || !p.bindOrder() {
 		return nil
 	}
 	if len(layouts) == 0 {
@@ -154,6 +156,8 @@ func (p *planner) bindItems() bool {
 	show := func(it item, c column) { p.plan.outputs = append(p.plan.outputs, output{it, c, p.load(c)}) }
 	for _, it := range p.items {
 		switch {
+		case it.isDistance:
+			p.plan.outputs = append(p.plan.outputs, output{item: it, register: p.plan.measure.distance})
 		case it.kind == starItem:
 			for _, c := range p.columnsOf(it.column.qualifier) {
 				show(item{kind: columnItem}, c)
@@ -252,7 +256,9 @@ func (p *planner) chain(paths []*path, last operator) operator {
 			last = &filter{p.tagConditions(path.after), p.tests(path.after), last}
 		}
 		lookups[i] = p.newLookup(path, last)
-		last = lookups[i]
+		if last = lookups[i]; path.widens {
+			last = widening{lookups[i]}
+		}
 	}
 	// Only now is it known which columns the later operators need.
 	for _, l := range lookups {
@@ -271,6 +277,9 @@ func (p *planner) ending(paths []*path, width int) operator {
 	sameOrder := len(paths) == 1 && paths[0].certain
 	if p.countItems(totalItem) > 0 {
 		return p.newTotals(sameOrder)
+	}
+	if p.plan.measure != nil {
+		return p.newNearest(paths[0], width, sameOrder)
 	}
 	if len(p.order) == 0 && !sameOrder {
 		p.plan.openOrder = true

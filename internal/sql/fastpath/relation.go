@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -135,28 +136,57 @@ func (k argumentKind) take(l *literal) sql.Expression {
 	return nil
 }
 
-// spatialSearch is a relation with its shape known. The engine's own function decides about each row.
-type spatialSearch struct {
-	area geometry.Area
-	call sql.Expression
-	row  sql.Row
-}
-
-// begin declines a relation that can hold between shapes that are far apart, since no index can serve that.
-func (r *relation) begin(ctx *sql.Context, column layout.Codec, literals []literal) (*spatialSearch, error) {
+// call gives the engine's own function, with the column as the only field of a row, or nil.
+func (r *relation) call(ctx *sql.Context, column layout.Codec, literals []literal) sql.Expression {
 	shape := r.shape.evaluate(ctx, literals)
 	if shape == nil {
-		return nil, ErrDeclined
+		return nil
 	}
 	args := []sql.Expression{shape, shape}
 	args[r.columnAt] = expression.NewGetField(0, column.Type, "", true)
 	call, err := r.function.NewInstance(ctx, args)
 	if err != nil {
+		return nil
+	}
+	return call
+}
+
+// spatialSearch is a relation with its shape known. The call decides about each row.
+type spatialSearch struct {
+	area geometry.Area
+	call sql.Expression
+}
+
+// begin declines a relation that can hold between shapes that are far apart, since no index can serve that.
+func (r *relation) begin(ctx *sql.Context, column layout.Codec, literals []literal) (*spatialSearch, error) {
+	call := r.call(ctx, column, literals)
+	if call == nil {
 		return nil, ErrDeclined
 	}
 	area := spatial.FixedArea(ctx, func(*expression.GetField) bool { return true }, call)
 	if area.Everywhere {
 		return nil, ErrDeclined
 	}
-	return &spatialSearch{area: area, call: call, row: make(sql.Row, 1)}, nil
+	return &spatialSearch{area: area, call: call}, nil
+}
+
+// evaluate calls a function of one stored shape.
+func (r *run) evaluate(call sql.Expression, c column, field []byte) (_ any, err error) {
+	if stored := r.storedShape(c, field); spatial.TakesShapes(call) && r.plain.Read(stored) {
+		r.argument[0] = r.plain.Shape()
+	} else if r.argument[0], err = r.inputs[c.source].reader.Decode(r.ctx, c.position, field); err != nil {
+		return nil, err
+	}
+	return call.Eval(r.ctx, r.argument[:])
+}
+
+// storedShape returns nil unless the bytes are in the row.
+func (r *run) storedShape(c column, field []byte) []byte {
+	encoding := r.inputs[c.source].reader.Layout().Columns[c.position].Codec.Encoding
+	if field == nil {
+		return nil
+	} else if content, blob, err := tuple.Content(encoding, field); err == nil && blob.IsZero() {
+		return content
+	}
+	return nil
 }

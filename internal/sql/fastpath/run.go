@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -41,8 +42,12 @@ type run struct {
 	offset, limit, shown int64
 	// constants has the outputs that are not columns.
 	constants []sqltypes.Value
-	// formats has a call for each output that has a format, and nil for the others.
-	formats []sql.Expression
+	// formats has a place for each output.
+	formats []format
+	// plain and argument are room for the shape that a function is given.
+	plain     geometry.Plain
+	argument  [1]any
+	measuring measuring
 	// paths has that of each output that is a tag.
 	paths    []jsondoc.Path
 	tagTests []pushdown.TagTest
@@ -66,6 +71,7 @@ func (r *run) end(sources int) {
 	}
 	clear(r.held)
 	clear(r.tagTests)
+	r.argument[0], r.measuring = nil, measuring{}
 	r.held, r.places, r.searches, r.examined, r.shown = r.held[:0], r.places[:0], 0, 0, 0
 	r.ctx, r.session, r.literals, r.constants, r.reply, r.send = nil, nil, nil, nil, nil, nil
 	runs.Put(r)
@@ -82,7 +88,7 @@ func (r *run) loadOperands() bool {
 		}
 		r.row[o.register] = field
 	}
-	return r.loadLists() && r.loadTags() && r.loadFormats()
+	return r.loadLists() && r.loadTags() && r.loadFormats() && r.loadMeasure()
 }
 
 // execute fills the reply.

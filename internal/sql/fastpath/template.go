@@ -29,9 +29,11 @@ type template struct {
 	items    []item
 	distinct bool
 	// database is that of all the sources. A SELECT of functions alone has none of those.
-	database      string
-	sources       []source
-	conditions    []condition
+	database   string
+	sources    []source
+	conditions []condition
+	// distance may be nil. It comes before the order.
+	distance      *distance
 	order         []ordering
 	limit, offset slot
 
@@ -73,8 +75,10 @@ type item struct {
 	// format, if not empty, is the function that writes out the column's shapes.
 	format string
 	// tag, if not nil, is what is shown of the column's documents.
-	tag   *tag
-	alias string
+	tag *tag
+	// isDistance marks the item that shows the template's.
+	isDistance bool
+	alias      string
 	// title is the text that names the result, if that depends on arg.
 	title string
 	arg   slot
@@ -136,6 +140,9 @@ func (t *template) readSelect(ast *sqlparser.Select) bool {
 	for _, expr := range ast.SelectExprs {
 		item, ok := readItem(expr)
 		if !ok {
+			item, ok = t.readDistanceItem(expr)
+		}
+		if !ok {
 			return false
 		}
 		t.items = append(t.items, item)
@@ -158,7 +165,8 @@ func (t *template) readSelect(ast *sqlparser.Select) bool {
 	if t.distinct && t.countItems(columnItem, starItem) < len(t.items) {
 		return false
 	}
-	return t.readOrder(ast.OrderBy) && t.readLimit(ast.Limit)
+	order, ok := t.readDistanceOrder(ast.OrderBy)
+	return ok && t.readOrder(order) && t.readLimit(ast.Limit) && (t.distance == nil || t.limit != noSlot && !t.distinct)
 }
 
 func (t *template) countItems(kinds ...itemKind) (count int) {

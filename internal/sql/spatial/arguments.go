@@ -23,6 +23,13 @@ type arguments struct {
 	scratch [2]geometry.Shape
 	// scratchOf has their values. One side of a join, or one row under an OR, comes many times in succession.
 	scratchOf [2]any
+	// large has the latest large shapes, for as long as smaller ones come and go, and for all functions.
+	large [2]knownShape
+}
+
+type knownShape struct {
+	of    any
+	shape *geometry.Shape
 }
 
 var argumentPool = sync.Pool{New: func() any { return new(arguments) }}
@@ -155,8 +162,17 @@ func (a *arguments) shape(i int) *geometry.Shape {
 	if prepared := a.call.prepared[i].Load(); prepared != nil {
 		return prepared
 	}
+	if given, isShape := a.values[i].(*geometry.Shape); isShape {
+		return given
+	}
 	if isSameValue(a.values[i], a.scratchOf[i]) {
 		return &a.scratch[i]
+	}
+	for at, known := range a.large {
+		if isSameValue(a.values[i], known.of) {
+			a.large[at], a.large[0] = a.large[0], known
+			return known.shape
+		}
 	}
 	g := a.geometry(i)
 	if _, constant := a.call.args[i].(*expression.Literal); constant && a.err == nil {
@@ -164,7 +180,12 @@ func (a *arguments) shape(i int) *geometry.Shape {
 		a.call.prepared[i].Store(shape)
 		return shape
 	}
-	a.scratch[i].Reset(g)
+	if a.scratch[i].Reset(g); a.scratch[i].IsLarge() {
+		a.large[1] = knownShape{g, new(a.scratch[i])}
+		a.scratch[i], a.scratchOf[i] = geometry.Shape{}, nil
+		a.large[0], a.large[1] = a.large[1], a.large[0]
+		return a.large[0].shape
+	}
 	a.scratchOf[i] = g
 	return &a.scratch[i]
 }
@@ -177,6 +198,9 @@ func isSameValue(a, b any) bool {
 		return a.SRID == b.SRID && isSameSlice(a.Points, b.Points)
 	case types.Polygon:
 		b, _ := b.(types.Polygon)
+		return a.SRID == b.SRID && isSameSlice(a.Lines, b.Lines)
+	case types.MultiLineString:
+		b, _ := b.(types.MultiLineString)
 		return a.SRID == b.SRID && isSameSlice(a.Lines, b.Lines)
 	case types.MultiPolygon:
 		b, _ := b.(types.MultiPolygon)

@@ -31,6 +31,8 @@ type function struct {
 	withLast sql.Type
 	// needsContact marks a relation that holds only between shapes whose boxes meet, so that an index can serve it.
 	needsContact bool
+	// takesShapes marks a function that needs only the shapes of its geometries, and not their values.
+	takesShapes bool
 	// ruler is nil except for a distance, which an index can serve too.
 	ruler ruler
 	// evaluate reports failure through arguments.fail.

@@ -41,14 +41,8 @@ func asGeoJSON(a *arguments) any {
 	g, flags := a.geometry(0), int64(0)
 	srid := g.GetSRID()
 	if a.has(1) {
-		scale := math.Pow10(int(a.integerBetween(1, 0, math.MaxInt32)))
-		round := func(x float64) float64 {
-			if !isFinite(x * scale) {
-				return x
-			}
-			return math.RoundToEven(x*scale) / scale
-		}
-		g = moveVertices(g, func(p types.Point) types.Point { return types.Point{X: round(p.X), Y: round(p.Y)} })
+		scale := a.scaleOfDigits()
+		g = moveVertices(g, func(p types.Point) types.Point { return roundedTo(scale, p) })
 	}
 	if a.has(2) {
 		flags = a.integerBetween(2, 0, withBox|withShortCRS|withLongCRS)
@@ -66,6 +60,20 @@ func asGeoJSON(a *arguments) any {
 		document["crs"] = object{"type": "name", "properties": object{"name": name}}
 	}
 	return types.JSONDocument{Val: document}
+}
+
+func (a *arguments) scaleOfDigits() float64 {
+	return math.Pow10(int(a.integerBetween(1, 0, math.MaxInt32)))
+}
+
+func roundedTo(scale float64, p types.Point) types.Point {
+	round := func(x float64) float64 {
+		if !isFinite(x * scale) {
+			return x
+		}
+		return math.RoundToEven(x*scale) / scale
+	}
+	return types.Point{X: round(p.X), Y: round(p.Y)}
 }
 
 func geoJSONOf(g value, boxed bool) object {

@@ -16,8 +16,9 @@ import (
 // measures has the functions that compute something from a whole shape.
 func measures() map[string]function {
 	return map[string]function{
-		"st_distance":        {least: 2, most: 3, result: types.Float64, evaluate: distance, ruler: distanceRuler},
+		"st_distance":        {least: 2, most: 3, result: types.Float64, evaluate: distance, ruler: distanceRuler, takesShapes: true},
 		"st_distance_sphere": {least: 2, most: 3, result: types.Float64, evaluate: distanceOnSphere, ruler: sphereRuler},
+		"st_simplify":        {least: 2, most: 2, result: anyGeometry, evaluate: simplify},
 		"st_length":          length(lineKind, multiLineKind),
 		"st_perimeter":       length(polygonKind, multiPolygonKind), // Dolt has it, and MySQL has not
 		"st_area": ofShape(types.Float64, func(a *arguments, s *geometry.Shape) any {

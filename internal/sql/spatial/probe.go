@@ -113,6 +113,15 @@ func (s *Search) FirstRadius(ctx *sql.Context, row sql.Row) float64 {
 	return share * box.Magnitude() * perUnit
 }
 
+// MaxWidenings bounds the calls of Widened in one search.
+const MaxWidenings = 24
+
+// Widened follows a radius that had too few rows. If they are spread evenly, it finds half as many again as are wanted.
+func Widened(radius float64, found, wanted int) float64 {
+	const least, most = 1.5, 4
+	return radius * max(least, min(most, math.Sqrt(1.5*float64(wanted)/float64(found))))
+}
+
 var extentCall = &call{args: make([]sql.Expression, 1)}
 
 // ExtentOf is geometry.Anywhere for a shape that is empty, or that the functions refuse.

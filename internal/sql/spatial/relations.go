@@ -42,7 +42,7 @@ func relations() map[string]function {
 
 // predicateFor makes a function that is NULL for an empty shape, and for dimensions where it is not defined.
 func predicateFor(holds relation, isDefined func(a, b int) bool) function {
-	return function{least: 2, most: 2, result: types.Boolean, needsContact: true, evaluate: func(a *arguments) any {
+	return function{least: 2, most: 2, result: types.Boolean, needsContact: true, takesShapes: true, evaluate: func(a *arguments) any {
 		first, second, ok := a.shapes()
 		if !ok || first.IsEmpty() || second.IsEmpty() || !isDefined(first.Dimension(), second.Dimension()) {
 			return nil

@@ -29,6 +29,15 @@ type cellSearch struct {
 	keyBytes         []byte
 }
 
+// reset keeps the room for candidates, and nothing that they refer to.
+func (s *cellSearch) reset() {
+	const mostKept = 2048
+	if clear(s.room); cap(s.room) > mostKept {
+		s.room = nil
+	}
+	*s = cellSearch{room: s.room[:0]}
+}
+
 type rectangle struct {
 	tuple.Box
 	// next is the first cell that the rectangle touches, from one that is not after cellSearch.from on.

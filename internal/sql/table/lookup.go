@@ -41,7 +41,7 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 		}
 		read.rows.rechecked = wanted.Declared
 		if area, ok := areaOf(ranges); ok {
-			if position, read.rows.spans, err = t.spansOver(ctx, table, position, area); err != nil {
+			if position, read.rows.spans, err = t.spansOver(ctx, table, position, area, new(cellSearch)); err != nil {
 				return nil, err
 			}
 		} else if !wanted.Searchable || wanted.Spatial || wanted.HasJSONText && mayMissNumbers(ranges) {

@@ -44,6 +44,8 @@ func (t *Table) Select(ctx *sql.Context, q Query) (*Rows, error) {
 type selection struct {
 	rows  Rows
 	spans [1]span
+	// search is memory for one by place.
+	search cellSearch
 }
 
 func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query) (*Rows, error) {
@@ -78,7 +80,7 @@ func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query)
 	s.rows = Rows{spans: s.spans[:], reverse: q.Reverse, rowKey: s.rows.rowKey, outputs: s.rows.outputs}
 	if q.Area != nil {
 		var err error
-		if position, s.rows.spans, err = t.spansOver(ctx, table, position, *q.Area); err != nil {
+		if position, s.rows.spans, err = t.spansOver(ctx, table, position, *q.Area, &s.search); err != nil {
 			return nil, err
 		}
 	}

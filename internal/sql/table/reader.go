@@ -57,7 +57,12 @@ type Reader struct {
 }
 
 // Reset ends a query.
-func (r *Reader) Reset() { r.scratch.Reset() }
+func (r *Reader) Reset() {
+	r.scratch.Reset()
+	if r.selection.search.boxes != nil {
+		r.selection.search.reset()
+	}
+}
 
 // Use turns r to the present version of a table.
 func (r *Reader) Use(ctx *sql.Context, t *Table) (err error) {

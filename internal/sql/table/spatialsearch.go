@@ -58,7 +58,7 @@ func areaOf(ranges []sql.MySQLRange) (area geometry.Area, ok bool) {
 }
 
 // spansOver returns the spans that have an area's shapes, and their map: the spatial index at position, or the rows.
-func (t *Table) spansOver(ctx *sql.Context, table *contents, position int, area geometry.Area) (int, []span, error) {
+func (t *Table) spansOver(ctx *sql.Context, table *contents, position int, area geometry.Area, search *cellSearch) (int, []span, error) {
 	index := table.index(position)
 	switch {
 	case area.Everywhere || !index.Searchable:
@@ -69,7 +69,9 @@ func (t *Table) spansOver(ctx *sql.Context, table *contents, position int, area 
 	if other, err := t.isInOtherSystem(ctx, table, index.Declared[0], area.SRID); other || err != nil {
 		return 0, []span{{}}, err
 	}
-	return position, []span{{box: &cellSearch{area: area, boxes: t.root.store.Cache.boxes}}}, nil
+	search.reset()
+	search.area, search.boxes = area, t.root.store.Cache.boxes
+	return position, []span{{box: search}}, nil
 }
 
 // isInOtherSystem lets the first row stand for a column that declares no SRID. A search in the wrong system must fail

@@ -185,7 +185,7 @@ func appendValue(dst []byte, value Value, margin string) []byte {
 	case int64:
 		return strconv.AppendInt(dst, v, 10)
 	case float64:
-		return appendDouble(dst, v)
+		return AppendDouble(dst, v)
 	case *apd.Decimal:
 		return v.Append(dst, 'f')
 	case Array:
@@ -237,7 +237,8 @@ func AppendString(dst []byte, text string) []byte {
 	return append(dst, '"')
 }
 
-func appendDouble(dst []byte, f float64) []byte {
+// AppendDouble prints a number that is not an integer or a decimal.
+func AppendDouble(dst []byte, f float64) []byte {
 	size, whole := math.Abs(f), f == math.Trunc(f)
 	if size >= 1e15 && whole || size < 1e-15 && size > 0 {
 		return append(dst, strings.Replace(strconv.FormatFloat(f, 'e', -1, 64), "+", "", 1)...)

@@ -15,12 +15,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/spatial"
 )
 
-const (
-	// A radius that has too few rows is multiplied by a factor between these, at most maxWidenings times.
-	leastWidening, mostWidening = 1.5, 4
-	maxWidenings                = 24
-)
-
 // nearestRows stands under a sort by distance with a limit. It searches a spatial index ever more widely, until enough
 // rows lie within the radius. It gives all of those, ties too, so the sort keeps what it would of the whole table.
 type nearestRows struct {
@@ -124,7 +118,7 @@ func (n *nearestRows) WithExpressions(_ *sql.Context, exprs ...sql.Expression) (
 func (n *nearestRows) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilder, outer sql.Row) (sql.RowIter, error) {
 	search := searchUnder(n.source)
 	radius := search.Expressions()[0].(*spatial.Search).FirstRadius(ctx, outer)
-	for range maxWidenings {
+	for range spatial.MaxWidenings {
 		n.frame.Values = sql.Row{radius}
 		if _, few := rowsFoundBy(ctx, search); !few {
 			break
@@ -133,8 +127,7 @@ func (n *nearestRows) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilde
 		if len(rows) >= n.count || err != nil {
 			return sql.RowsToRowIter(rows...), err
 		}
-		// If the rows are spread evenly, this finds half as many again as are needed.
-		radius *= max(leastWidening, min(mostWidening, math.Sqrt(1.5*float64(n.count)/float64(len(rows)))))
+		radius = spatial.Widened(radius, len(rows), n.count)
 	}
 	n.frame.Values = sql.Row{math.Inf(1)}
 	return executor.Build(ctx, n.source, outer)

@@ -22,11 +22,9 @@ func (s *Shape) canLocate() bool { return !s.geographic() || s.box.North < 90 ||
 // locate answers the commonest question without building a topology. For a collection, it may mistake the interior
 // for the boundary and the reverse.
 func (s *Shape) locate(p types.Point) location {
-	found := exterior
-	for _, polygon := range s.polygons {
-		if found = max(found, s.locateInPolygon(p, polygon)); found == interior {
-			return interior
-		}
+	found := s.locateInPolygons(p)
+	if found == interior {
+		return interior
 	}
 	ends, onLine := 0, false
 	for _, line := range s.lines {
@@ -56,23 +54,34 @@ func (s *Shape) same(p, q types.Point) bool {
 	return p.Y == q.Y && (p.X == q.X || s.geographic() && isPole(p))
 }
 
-func (s *Shape) locateInPolygon(p types.Point, polygon types.Polygon) location {
+func (s *Shape) locateInPolygons(p types.Point) location {
+	if len(s.polygons) == 0 {
+		return exterior
+	}
 	outward := 1
 	if s.geographic() && s.box.North == 90 {
 		outward = -1
 	}
-	total := 0
-	for _, ring := range polygon.Lines {
-		count, touched := s.crossings(p, ring.Points, outward)
-		if touched {
-			return boundary
+	found, polygon, total, touches := exterior, -1, 0, false
+	for near := range s.stretchesNear(Box{West: p.X, South: math.Inf(-1), East: p.X, North: math.Inf(1)}) {
+		if near.polygon != polygon {
+			if total%2 == 1 && !touches {
+				return interior
+			}
+			polygon, total, touches = near.polygon, 0, false
 		}
-		total += count
+		if polygon >= 0 && !touches {
+			var count int
+			if count, touches = s.crossings(p, near.vertices, outward); touches {
+				found = boundary
+			}
+			total += count
+		}
 	}
-	if total%2 == 1 {
+	if total%2 == 1 && !touches {
 		return interior
 	}
-	return exterior
+	return found
 }
 
 // crossings counts the edges that a ray from p crosses, going north (1) or south (-1), unless p is on the path.

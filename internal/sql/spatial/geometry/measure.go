@@ -91,6 +91,9 @@ const maxPairs = 1e9
 // Distance is the length of the shortest way between two shapes that are not empty.
 func Distance(a, b *Shape) (float64, error) {
 	if !a.geographic() {
+		if distance := min(a.distanceFrom(b), b.distanceFrom(a)); distance <= math.MaxFloat64 {
+			return distance, nil
+		}
 		if distance, ok := geom.Distance(a.planar(), b.planar()); ok {
 			return distance, nil
 		}
@@ -123,6 +126,25 @@ func Distance(a, b *Shape) (float64, error) {
 		}
 	}
 	return best, nil
+}
+
+// distanceFrom is the commonest distance on a plane, from a single point. It is infinite from any other shape.
+func (s *Shape) distanceFrom(point *Shape) float64 {
+	least := math.Inf(1)
+	if point.Dimension() > 0 || len(point.points) > 1 || s.box.Magnitude() > 1e100 {
+		return least
+	}
+	p := point.points[0]
+	if s.box.Covers(point.box) && s.locate(p) != exterior {
+		return 0
+	}
+	for path := range s.paths() {
+		least = min(least, squaredDistance(p, path[0], path[0]))
+		for a, b := range edges(path) {
+			least = min(least, squaredDistance(p, a, b))
+		}
+	}
+	return math.Sqrt(least)
 }
 
 // piece is a point or an edge, within a ball around its first end.

@@ -35,6 +35,13 @@ func Intersects(a, b *Shape) (bool, error) {
 		if a.Dimension() == 0 || b.staysClear(a.box) {
 			return false, nil
 		}
+		switch contactOf(a, b) {
+		case clearlyCrossing:
+			return true, nil
+		case clearlyNone:
+			return b.startsIn(a), nil
+		case doubtful:
+		}
 	}
 	drawn, err := draw(a, b)
 	return err == nil && geom.Intersects(drawn[0], drawn[1]), err
@@ -67,17 +74,12 @@ func Within(a, b *Shape) (bool, error) {
 // staysClear is a quick test that never errs when it says yes: no point or edge of the shape comes near the box. The
 // box is then wholly inside the shape or wholly outside.
 func (s *Shape) staysClear(box Box) bool {
-	if len(s.points) > 0 || s.geographic() && !(s.box.isPlain() && box.isPlain()) {
+	if !s.hasEdgesInBoxes() || s.geographic() && !box.isPlain() {
 		return false
 	}
-	for path := range s.paths() {
-		for a, b := range edges(path) {
-			near := Box{West: min(a.X, b.X), South: min(a.Y, b.Y), East: max(a.X, b.X), North: max(a.Y, b.Y)}
-			if s.geographic() {
-				sag := maxSag(a.X - b.X)
-				near.South, near.North = near.South-sag, near.North+sag
-			}
-			if near.Intersects(box) {
+	for near := range s.stretchesNear(box) {
+		for a, b := range edges(near.vertices) {
+			if edge := s.boxOf(a, b); overlap(&edge, &box) {
 				return false
 			}
 		}
@@ -125,6 +127,14 @@ type matrix string
 func firstInside(dimension int) matrix  { return matrix(strconv.Itoa(dimension) + "FFFFF212") }
 func secondInside(dimension int) matrix { return matrix(strconv.Itoa(dimension) + "F2FF1FF2") }
 
+// apartMatrix is for shapes that share no point.
+const apartMatrix matrix = "FFFFFFFFF"
+
+// transposed describes the shapes the other way round.
+func (m matrix) transposed() matrix {
+	return matrix([]byte{m[0], m[3], m[6], m[1], m[4], m[7], m[2], m[5], m[8]})
+}
+
 func (m matrix) any(cells ...int) bool {
 	for _, cell := range cells {
 		if m[cell] != 'F' {
@@ -148,6 +158,11 @@ func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
 		return b.locate(a.box.corner()) == interior && holds(firstInside(a.Dimension())), nil
 	case a.staysClear(b.box):
 		return a.locate(b.box.corner()) == interior && holds(secondInside(b.Dimension())), nil
+	}
+	if m := quickMatrix(a, b); m != "" {
+		return m != apartMatrix && holds(m), nil
+	} else if m := quickMatrix(b, a); m != "" {
+		return m != apartMatrix && holds(m.transposed()), nil
 	}
 	drawn, err := draw(a, b)
 	if err != nil {

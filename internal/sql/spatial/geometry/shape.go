@@ -37,6 +37,8 @@ type Shape struct {
 	halves []interval
 	// cut has the polygons as they were written, if one has an edge along the date line.
 	cut []types.Polygon
+	// outline is nil for a small shape.
+	outline *outline
 }
 
 // New takes a geometry apart. If it is geographic, its coordinates must be in range.
@@ -48,11 +50,19 @@ func New(value types.GeometryValue) *Shape {
 
 // Reset is New in the memory of an old shape.
 func (s *Shape) Reset(value types.GeometryValue) {
-	srid := value.GetSRID()
-	*s = Shape{
-		points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, globe: srs.GlobeOf(srid),
+	s.clear(value.GetSRID(), srs.GlobeOf(value.GetSRID()))
+	if s.add(value); !s.geographic() {
+		s.box.West, s.box.South, s.box.East, s.box.North = value.BBox()
 	}
-	s.add(value)
+	s.complete()
+}
+
+func (s *Shape) clear(srid uint32, globe *srs.Globe) {
+	*s = Shape{points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, globe: globe}
+}
+
+// complete follows the adding of parts, and on a plane that of the box.
+func (s *Shape) complete() {
 	if s.geographic() {
 		if s.globe.HalfTurn != 180 {
 			*s = *s.withPaths(func(path []types.Point) []types.Point { return each(path, s.globe.InDegrees) })
@@ -60,10 +70,18 @@ func (s *Shape) Reset(value types.GeometryValue) {
 		s.noteCut()
 		s.normalize()
 		s.box = s.geographicBox()
-	} else {
-		s.box.West, s.box.South, s.box.East, s.box.North = value.BBox()
+	}
+	vertices := 0
+	for path := range s.wholeStretches {
+		vertices += len(path.vertices)
+	}
+	if vertices >= leastInOutline && s.hasEdgesInBoxes() {
+		s.outline = new(outline)
 	}
 }
+
+// IsLarge is true of a shape that is worth keeping, since it gets quicker to test once it has been.
+func (s *Shape) IsLarge() bool { return s.outline != nil }
 
 func (s *Shape) add(value types.GeometryValue) {
 	switch v := value.(type) {
@@ -144,6 +162,7 @@ func (s *Shape) withPaths(change func([]types.Point) []types.Point) *Shape {
 		return changed
 	}
 	changed := *s
+	changed.outline = nil
 	changed.points, changed.polygons = slices.Clone(s.points), slices.Clone(s.polygons)
 	for i := range s.points {
 		changed.points[i] = change(s.points[i : i+1])[0]

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -46,7 +47,23 @@ func Of(srid uint32) (_ System, known bool) {
 	case WGS84:
 		return wgs84, true
 	}
+	if system := recent[srid%uint32(len(recent))].Load(); system != nil && system.srid == srid {
+		return system.System, true
+	}
+	return lookUp(srid)
+}
+
+// recent is quicker than described, which matters as each row asks several times.
+var recent [61]atomic.Pointer[numbered]
+
+type numbered struct {
+	System
+	srid uint32
+}
+
+func lookUp(srid uint32) (_ System, known bool) {
 	if system, ok := described.Load(srid); ok {
+		recent[srid%uint32(len(recent))].Store(&numbered{system.(System), srid})
 		return system.(System), true
 	}
 	listed, known := types.SupportedSRIDs[srid]
