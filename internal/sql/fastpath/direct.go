@@ -86,7 +86,7 @@ func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindV
 // Text returns the statement, and those that follow it.
 func (s Statement) Text() (first, rest string) { return s.scanner.first, s.scanner.rest }
 
-// Run passes full batches to send and returns the last, which may be empty.
+// Run passes full batches to send, which must not keep them, and returns the last, which may be empty.
 func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Result) error) (*Reply, error) {
 	if s.setMinPosition {
 		position, ok := s.count(0, math.MaxInt64)

@@ -165,8 +165,8 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 		for i, register := range l.registers {
 			r.row[register] = rows.Field(i)
 		}
-		var passes bool
-		if passes, err = r.tagsHold(l.tags); passes && search != nil { // as in the engine, no shape is decoded for nothing
+		var passes bool // as in the engine, no shape is decoded for nothing
+		if passes, err = r.tagsHold(l.tags); passes && search != nil && !(search.holdsInside && rows.IsInside()) {
 			passes, err = l.relates(r, search)
 		}
 		if passes && r.allHold(l.tests) {

@@ -155,6 +155,8 @@ func (r *relation) call(ctx *sql.Context, column layout.Codec, literals []litera
 type spatialSearch struct {
 	area geometry.Area
 	call sql.Expression
+	// holdsInside spares it the rows that are known to lie inside the area.
+	holdsInside bool
 }
 
 // begin declines a relation that can hold between shapes that are far apart, since no index can serve that.
@@ -167,7 +169,7 @@ func (r *relation) begin(ctx *sql.Context, column layout.Codec, literals []liter
 	if area.Everywhere {
 		return nil, ErrDeclined
 	}
-	return &spatialSearch{area: area, call: call}, nil
+	return &spatialSearch{area: area, call: call, holdsInside: spatial.HoldsInside(ctx, call, 1-r.columnAt)}, nil
 }
 
 // evaluate calls a function of one stored shape.

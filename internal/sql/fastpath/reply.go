@@ -65,13 +65,15 @@ func CopyFields(originals []*querypb.Field) []*querypb.Field {
 	return fields
 }
 
-// sendIfFull passes a full batch to send, which may keep it.
+// sendIfFull passes a full batch to send, and then uses its memory again.
 func (r *Reply) sendIfFull(send func(*sqltypes.Result) error) error {
 	if len(r.text) < BatchBytes && len(r.Rows) < BatchRows {
 		return nil
 	}
 	err := send(&sqltypes.Result{Fields: r.Fields, Rows: r.Rows})
-	r.Rows, r.values = make([][]sqltypes.Value, 0, len(r.Rows)), make([]sqltypes.Value, 0, len(r.values))
-	r.text = make([]byte, 0, 2*BatchBytes)
+	if r.Rows, r.values, r.text = r.Rows[:0], r.values[:0], r.text[:0]; cap(r.text) > 2*BatchBytes {
+		clear(r.values[:cap(r.values)])
+		r.Rows, r.text = nil, nil
+	}
 	return err
 }

@@ -124,7 +124,7 @@ func (r *run) failure(err error) error {
 	return err
 }
 
-// show adds a row to the reply. It passes a full batch to send, which may keep it.
+// show adds a row to the reply. It passes a full batch to send.
 func (r *run) show(row [][]byte) error {
 	reply := r.reply
 	first := len(reply.values)

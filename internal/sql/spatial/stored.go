@@ -17,6 +17,30 @@ func TakesShapes(e sql.Expression) bool {
 	return ok && c.takesShapes
 }
 
+// HoldsInside takes a relation of a column and a literal, and says at which place that is. It is true only if the
+// relation holds for every shape that lies within the literal's box, clear of its edges.
+func HoldsInside(ctx *sql.Context, relation sql.Expression, literalAt int) bool {
+	c, ok := relation.(*call)
+	if !ok {
+		return false
+	}
+	switch c.name {
+	case "mbrintersects":
+		return true
+	case "mbrcontains", "mbrcovers":
+		return literalAt == 0
+	case "mbrwithin", "mbrcoveredby":
+		return literalAt == 1
+	case "st_intersects":
+		a := newArguments(ctx, c)
+		defer argumentPool.Put(a)
+		known, err := evaluate(ctx, c.args[literalAt], nil)
+		a.values = append(a.values, known, known)
+		return err == nil && a.shape(literalAt).FillsItsBox()
+	}
+	return false
+}
+
 // Writer gives what ST_AsBinary or ST_AsGeoJSON would send for plain shapes, and makes no value on the way.
 type Writer struct {
 	// call is nil for a function that it does not know.

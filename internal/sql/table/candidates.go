@@ -24,11 +24,14 @@ func (r *Rows) nextCandidate(ctx *sql.Context, box *cellSearch) (layout.Row, err
 		return layout.Row{}, nil
 	}
 	c := &box.candidates[0]
-	if box.candidates = box.candidates[1:]; c.Row.Exists() {
-		return c.Row, c.Row.Check()
+	if box.candidates, r.isInside = box.candidates[1:], c.IsInside; c.Row.Exists() {
+		return c.Row, nil
 	}
 	return r.rowOf(ctx, layout.Row{Key: c.Entry})
 }
+
+// IsInside is true only if the current row's shape lies within a box of the searched area, clear of its edges.
+func (r *Rows) IsInside() bool { return r.isInside }
 
 // takeFromBoxes gets all candidates of a span, or none. Boxes know only stored versions, and a cold read has its scout.
 func (r *Rows) takeFromBoxes(ctx *sql.Context, box *cellSearch) bool {
@@ -72,7 +75,9 @@ func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 	}
 	found := rows.FindCached(ctx, rowKeys[:len(gathered)])
 	for i := range gathered {
-		gathered[i].Row = layout.Row{Key: found[i].Key, Value: found[i].Value}
+		if row := (layout.Row{Key: found[i].Key, Value: found[i].Value}); row.Exists() && row.Check() == nil {
+			gathered[i].Row = row
+		}
 	}
 	return turns.Step(ctx)
 }

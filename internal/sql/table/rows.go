@@ -49,6 +49,7 @@ type Rows struct {
 	// scouted is how many of the coming entries a scout has seen, and scouting how far it last went.
 	scouted, scouting int
 	row               layout.Row
+	isInside          bool
 	// repeats is how many more copies of a keyless row are due.
 	repeats uint64
 	rowKey  tuple.Tuple

@@ -65,7 +65,8 @@ type Options struct {
 	Writers     int     `group:"Load" default:"64" help:"Connections that make changes."`
 	Queries     float64 `group:"Load" default:"50000" help:"Queries a second over all replicas, open loop."`
 	Readers     int     `group:"Load" default:"4" help:"Connections that query each replica."`
-	Ranges      float64 `group:"Load" default:"0.1" help:"The share of queries that are ranges. The rest are points."`
+	Ranges      float64 `group:"Load" default:"0.1" help:"The share of queries that are ranges."`
+	Windows     float64 `group:"Load" default:"0.1" help:"The share that are windows of a map, with about ten streets each. The rest are points."`
 	RangeLength int64   `group:"Load" default:"20" help:"Rows in a range."`
 	Skew        float64 `group:"Load" default:"1.01" help:"The exponent of Zipf's law, above 1. The higher, the smaller the hot set."`
 	Uniform     bool    `group:"Load" help:"Pick branches and keys evenly, not by Zipf's law."`
@@ -174,6 +175,7 @@ func (o Options) check() error {
 		within("queries", o.Queries, 0, 1e8),
 		within("readers", o.Readers, 1, 1000),
 		within("ranges", o.Ranges, 0, 1),
+		within("windows", o.Windows, 0, 1),
 		within("range-length", o.RangeLength, 1, 1_000_000),
 		within("dolt-data", o.DoltData.Bytes, 1, 500e9),
 		within("dolt-branches", o.DoltBranches, 1, 100_000_000),
@@ -192,7 +194,7 @@ func within[T ~int | ~int64 | ~float64](flag string, value, least, most T) error
 
 // forDolt is the same work at a size that Dolt can bear.
 func (o Options) forDolt() Options {
-	o.Primaries, o.Relays = 1, 0
+	o.Primaries, o.Relays, o.Windows = 1, 0, 0
 	o.Data.Bytes = min(o.Data.Bytes, o.DoltData.Bytes)
 	o.Branches = min(o.Branches, o.DoltBranches)
 	o.Replicas = min(o.Replicas, o.DoltReplicas)

@@ -70,7 +70,7 @@ func (t *trial) primariesOnly() drive.Target {
 func (t *trial) load() drive.Load {
 	return drive.Load{
 		Warmup: t.Warmup, Duration: t.Duration, Writers: t.Writers, Readers: t.Readers, QueryRate: t.Queries,
-		Mix: workload.Mix{Ranges: t.Ranges, RangeLength: t.RangeLength, Skew: t.Skew, Uniform: t.Uniform},
+		Mix: workload.Mix{Ranges: t.Ranges, Windows: t.Windows, RangeLength: t.RangeLength, Skew: t.Skew, Uniform: t.Uniform},
 	}
 }
 

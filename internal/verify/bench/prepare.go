@@ -28,7 +28,7 @@ type record struct {
 	Dirty []workload.Branch `json:"dirty"`
 }
 
-const recordFormat = 1
+const recordFormat = 2
 
 func (t *trial) catalog() workload.Catalog {
 	return workload.Catalog{

@@ -173,10 +173,14 @@ func (t *trial) reads(ctx context.Context) error {
 	if len(target.Replicas) == 0 {
 		role, target.Replicas = status.Primary, target.Primaries[:1]
 	}
-	load.QueryRate, load.Readers, load.Duration = 0, t.Readers*t.layout.ReaderCPUs*2, t.Duration/3
-	for _, shape := range []workload.Shape{workload.Index, workload.Range, workload.Point} {
+	shapes := []workload.Shape{workload.Area, workload.Index, workload.Range, workload.Point}
+	if t.Windows == 0 {
+		shapes = shapes[1:]
+	}
+	load.QueryRate, load.Readers, load.Duration = 0, t.Readers*t.layout.ReaderCPUs*2, t.Duration/time.Duration(len(shapes))
+	for _, shape := range shapes {
 		share := map[workload.Shape]float64{shape: 1}
-		load.Ranges, load.Indexes = share[workload.Range], share[workload.Index]
+		load.Ranges, load.Indexes, load.Windows = share[workload.Range], share[workload.Index], share[workload.Area]
 		if _, err := t.play(ctx, target, workload.Churn{}, load, nil); err != nil {
 			return err
 		}

@@ -87,12 +87,13 @@ func (a Atlas) Reader(t Table) io.Reader { return a.Span(t, 0, a.Rows(t)) }
 
 // Span is Reader for count rows from the key first on. They may lie past the end of the table.
 func (a Atlas) Span(t Table, first, count int64) io.Reader {
-	return &tableReader{atlas: a, table: t, next: first, end: first + count}
+	return &tableReader{next: first, end: first + count, appendRow: func(line []byte, key int64) []byte {
+		return a.AppendRow(line, t, key, 0)
+	}}
 }
 
 type tableReader struct {
-	atlas       Atlas
-	table       Table
+	appendRow   func(line []byte, number int64) []byte
 	next, end   int64
 	row, unread []byte
 }
@@ -104,7 +105,7 @@ func (r *tableReader) Read(p []byte) (int, error) {
 			if r.next == r.end {
 				return n, io.EOF
 			}
-			r.row = r.atlas.AppendRow(r.row[:0], r.table, r.next, 0)
+			r.row = r.appendRow(r.row[:0], r.next)
 			r.unread = r.row
 			r.next++
 		}

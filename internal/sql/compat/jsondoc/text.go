@@ -243,6 +243,20 @@ func AppendDouble(dst []byte, f float64) []byte {
 	if size >= 1e15 && whole || size < 1e-15 && size > 0 {
 		return append(dst, strings.Replace(strconv.FormatFloat(f, 'e', -1, 64), "+", "", 1)...)
 	}
+	// Coordinates mostly have up to seven decimals. Of up to 15 digits, only one number reads back as f.
+	const scale = 1e7
+	if scaled := int64(size*scale + 0.5); size >= 1 && size < 1e8 && float64(scaled)/scale == size {
+		if f < 0 {
+			dst = append(dst, '-')
+		}
+		dst = strconv.AppendInt(dst, scaled/scale, 10)
+		point := len(dst)
+		dst = strconv.AppendInt(dst, scaled%scale+scale, 10)
+		for dst[point] = '.'; len(dst) > point+2 && dst[len(dst)-1] == '0'; {
+			dst = dst[:len(dst)-1]
+		}
+		return dst
+	}
 	dst = strconv.AppendFloat(dst, f, 'f', -1, 64)
 	if whole {
 		dst = append(dst, ".0"...)

@@ -51,6 +51,13 @@ func (e *Extent) meetsOnGlobe(b *Box) bool {
 	return !isBeside(b, &box) && b.Intersects(box) || sharePole(*b, box)
 }
 
+// Encloses is true only of a shape within the first box of the area, clear of its edges.
+func (a *Area) Encloses(shape *Extent) bool {
+	b := &a.Boxes[0]
+	return b.West < float64(shape.west) && shape.west <= shape.east && float64(shape.east) < b.East &&
+		b.South < float64(shape.south) && float64(shape.north) < b.North && a.SRID == shape.srid
+}
+
 // IsKnownIn is false for an extent that says nothing about where its shape lies in a system.
 func (e *Extent) IsKnownIn(srid uint32) bool { return e.srid == srid && *e != Anywhere }
 

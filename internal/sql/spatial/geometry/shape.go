@@ -126,6 +126,17 @@ func (s *Shape) geographic() bool { return s.globe != nil }
 // IsEmpty reports whether the shape has no point at all.
 func (s *Shape) IsEmpty() bool { return s.Dimension() < 0 }
 
+// FillsItsBox recognises the usual upright rectangle on a plane.
+func (s *Shape) FillsItsBox() bool {
+	if s.geographic() || len(s.polygons) != 1 || len(s.polygons[0].Lines) != 1 {
+		return false
+	}
+	r := s.polygons[0].Lines[0].Points
+	return len(r) == 5 && boxAround(r) == s.box &&
+		(r[0].X == r[1].X && r[1].Y == r[2].Y && r[2].X == r[3].X && r[3].Y == r[0].Y ||
+			r[0].Y == r[1].Y && r[1].X == r[2].X && r[2].Y == r[3].Y && r[3].X == r[0].X)
+}
+
 // Box returns the smallest box around a shape that is not empty.
 func (s *Shape) Box() Box { return s.box }
 

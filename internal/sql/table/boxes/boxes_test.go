@@ -190,6 +190,9 @@ func (w *world) search(s *snapshot, area *geometry.Area) (answered bool, spare i
 		} else if isFound && !meets {
 			spare++
 		}
+		if hit.IsInside {
+			assert.True(w, slices.ContainsFunc(area.Boxes, func(b geometry.Box) bool { return b.Contains(r.box) }))
+		}
 		if hit.Row.Exists() {
 			assert.Equal(w, r.Row, hit.Row)
 		}

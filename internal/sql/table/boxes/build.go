@@ -134,7 +134,7 @@ func (r *reader) itemsOf(entries []tuple.Tuple) (items []*item, lacksRows bool, 
 		cached := rows.FindCached(r.ctx, keys[:len(some)])
 		for i, entry := range some {
 			it := &room[len(items)]
-			*it = item{Hit{entry, layout.Row{Key: cached[i].Key, Value: cached[i].Value}}, geometry.Anywhere, uint32(len(items))}
+			*it = item{Hit{Entry: entry, Row: layout.Row{Key: cached[i].Key, Value: cached[i].Value}}, geometry.Anywhere, uint32(len(items))}
 			items = append(items, it)
 			if due, err = r.complete(it, rows, keys[i], due); errors.Is(err, chunk.ErrPostponed) {
 				it.Row, it.extent, lacksRows = layout.Row{}, geometry.Anywhere, true

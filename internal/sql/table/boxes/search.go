@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -226,7 +227,11 @@ func (s *search) gatherFrom(p page) error {
 		// Packs are visited in the order of their cells, and no cell is in two.
 		level := uint64(hit.Entry[0])
 		s.order = append(s.order, ((level<<packBits|uint64(s.packs))<<rankBits|uint64(rank))<<hitBits|uint64(len(s.found)))
+		hit.IsInside = s.area.Encloses(&extent)
 		s.found = append(s.found, hit)
+	}
+	for i := before; i < len(s.found); i++ { // so that the waits for memory overlap
+		chunk.Touch(s.found[i].Row.Value)
 	}
 	if len(s.found) > before {
 		s.pageBytes += len(p)

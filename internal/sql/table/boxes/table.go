@@ -26,10 +26,12 @@ type Table struct {
 	Rows, Entries *edits.Map
 }
 
-// Hit is an entry of the index. Its Row is zero if that has yet to be read.
+// Hit is an entry of the index. Its Row is zero if that has yet to be read, and otherwise has been checked.
 type Hit struct {
 	Entry tuple.Tuple
 	Row   layout.Row
+	// IsInside is set only if the shape lies within a box of the area, clear of its edges.
+	IsInside bool
 }
 
 var errNoCell = errors.New("an entry of a spatial index is not in the cell of its shape")

@@ -37,6 +37,14 @@ func (t Target) LoadAtlas(ctx context.Context, catalog workload.Catalog) error {
 	if err := c.exec(ctx, mapdata.CreateIndex); err != nil {
 		return err
 	}
+	if !t.Dolt { // which lacks the function that a window asks by
+		if err := c.exec(ctx, mapdata.CreateStreets); err != nil {
+			return err
+		}
+		if err := c.upload(ctx, catalog.Streets(), mapdata.LoadStreets); err != nil {
+			return err
+		}
+	}
 	for statement := range catalog.Past() {
 		if err := c.exec(ctx, statement); err != nil {
 			return err

@@ -68,6 +68,9 @@ func (c *Checker) answer(q Query, s state) []byte {
 	case Index:
 		key, step = c.Plan.Neighbours(q.Key)
 		end = c.Plan.Rows(q.Table)
+	case Area:
+		c.want = c.Plan.AppendStreetsIn(c.want[:0], q.Key)
+		return c.want
 	case Point:
 	}
 	for c.want = c.want[:0]; key < end; key += step {

@@ -12,9 +12,10 @@ type Shape string
 
 // The shapes.
 const (
-	Point Shape = "point" // one row by its key
-	Range Shape = "range" // rows with adjacent keys
-	Index Shape = "index" // the places in one tile
+	Point Shape = "point"  // one row by its key
+	Range Shape = "range"  // rows with adjacent keys
+	Index Shape = "index"  // the places in one tile
+	Area  Shape = "window" // the streets in a window of the map. The key is that of a block
 )
 
 // Query is one read. It finds Row, and unless it is a Point, some others.
@@ -28,13 +29,17 @@ type Query struct {
 
 // AppendSQL appends the statement for q. It names the branch as `db/branch`.table, or else with AS OF.
 func (c Catalog) AppendSQL(text []byte, q Query, asOf bool) []byte {
-	text = append(text, "SELECT * FROM "...)
+	columns, table := "*", q.Table.String()
+	if q.Shape == Area {
+		columns, table = "id, name, ST_AsBinary(line)", "streets"
+	}
+	text = append(append(append(text, "SELECT "...), columns...), " FROM "...)
 	if asOf {
-		text = append(append(text, q.Table.String()...), " AS OF '"...)
+		text = append(append(text, table...), " AS OF '"...)
 		text = append(q.Branch.append(text), '\'')
 	} else {
 		text = q.Branch.append(append(text, "`"+Database+"/"...))
-		text = append(append(text, "`."...), q.Table.String()...)
+		text = append(append(text, "`."...), table...)
 	}
 	switch q.Shape {
 	case Range:
@@ -42,6 +47,8 @@ func (c Catalog) AppendSQL(text []byte, q Query, asOf bool) []byte {
 		text = strconv.AppendInt(append(text, " AND "...), q.Key+q.Length-1, 10)
 	case Index:
 		text = strconv.AppendInt(append(text, " WHERE tile = "...), c.Tile(q.Key), 10)
+	case Area:
+		text = c.AppendWindow(append(text, " WHERE "...), q.Key)
 	case Point:
 		return strconv.AppendInt(append(text, " WHERE id = "...), q.Key, 10)
 	}
@@ -50,9 +57,9 @@ func (c Catalog) AppendSQL(text []byte, q Query, asOf bool) []byte {
 
 // Mix is the kind of queries that readers send.
 type Mix struct {
-	// Ranges and Indexes are shares of all queries; the rest are points.
-	Ranges, Indexes float64
-	RangeLength     int64
+	// Ranges, Indexes and Windows are shares of all queries; the rest are points.
+	Ranges, Indexes, Windows float64
+	RangeLength              int64
 	// Skew is the exponent of Zipf's law. One that is not above 1 stands for defaultSkew.
 	Skew float64
 	// Uniform makes all branches and keys equally likely, in place of Zipf's law.
@@ -65,16 +72,17 @@ const ownRowOdds = 5
 
 // Queries is one reader's endless stream of queries.
 type Queries struct {
-	plan     *Plan
-	mix      Mix
-	rand     *rand.Rand
-	branches zipf
-	keys     []zipf
+	plan             *Plan
+	mix              Mix
+	rand             *rand.Rand
+	branches, blocks zipf
+	keys             []zipf
 }
 
 // Queries returns a stream that draws from r.
 func (p *Plan) Queries(mix Mix, r *rand.Rand) *Queries {
 	s := &Queries{plan: p, mix: mix, rand: r, branches: newZipf(r, mix.Skew, int64(p.Branches))}
+	s.blocks = newZipf(r, mix.Skew, p.Blocks())
 	for _, table := range mapdata.Tables() {
 		s.keys = append(s.keys, newZipf(r, mix.Skew, p.Rows(table)))
 	}
@@ -89,6 +97,9 @@ func (s *Queries) Next() Query {
 		q.Shape, q.Length = Range, s.mix.RangeLength
 	case roll < s.mix.Ranges+s.mix.Indexes:
 		q.Shape, q.Table = Index, mapdata.Places
+	case roll < s.mix.Ranges+s.mix.Indexes+s.mix.Windows:
+		q.Shape, q.Key = Area, mapdata.Scatter(s.draw(s.blocks), s.blocks.n)
+		return q
 	}
 	keys := s.keys[q.Table]
 	q.Key = mapdata.Scatter(s.draw(keys), keys.n)

@@ -85,7 +85,7 @@ func TestAPlanFollowsFromItsSeedAndHasEveryKindAndBursts(t *testing.T) {
 
 func TestAnyDamageToAnAnswerIsCaught(t *testing.T) {
 	plan, r := smallPlan(1, 50), rand.New(rand.NewPCG(1, 2))
-	checker, queries := Checker{Plan: plan}, plan.Queries(Mix{Ranges: 0.3, Indexes: 0.3, RangeLength: 5}, r)
+	checker, queries := Checker{Plan: plan}, plan.Queries(Mix{Ranges: 0.3, Indexes: 0.3, Windows: 0.1, RangeLength: 5}, r)
 	for range 1000 {
 		q := queries.Next()
 		answer := bytes.Clone(checker.answer(q, plan.first(q.Branch)))
