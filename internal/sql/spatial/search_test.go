@@ -283,7 +283,7 @@ func TestSearchesInOtherStatementsAndTables(t *testing.T) {
 	}
 }
 
-// The table is large enough for a sieve, and a result for several batches.
+// The table is large enough for several packs of boxes, and a result for several batches.
 func TestWhatANodeHasLearntChangesNoAnswer(t *testing.T) {
 	plainServer, indexedServer := compattest.Ours(t), compattest.Ours(t)
 	for seed, l := range layers {

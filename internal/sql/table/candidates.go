@@ -33,17 +33,26 @@ func (r *Rows) nextCandidate(ctx *sql.Context, box *cellSearch) (layout.Row, err
 // IsInside is true only if the current row's shape lies within a box of the searched area, clear of its edges.
 func (r *Rows) IsInside() bool { return r.isInside }
 
-// takeFromBoxes gets all candidates of a span, or none. Boxes know only stored versions, and a cold read has its scout.
+// takeFromBoxes gets all candidates of a span, or none.
 func (r *Rows) takeFromBoxes(ctx *sql.Context, box *cellSearch) bool {
-	if box.boxes == nil || r.table.addr.IsZero() || r.isCold() {
+	if !r.mayUseBoxes(box) {
 		return false
 	}
-	box.candidates, box.ended = box.boxes.Search(ctx, boxes.Table{
-		Addr: r.table.addr, Layout: r.table.layout, Index: r.index, Storage: r.storage,
-		Rows: &r.table.maps[0], Entries: &r.table.maps[r.position],
-	}, &box.area, box.room[:0])
+	box.candidates, box.ended = box.boxes.Search(ctx, r.forBoxes(), &box.area, box.room[:0])
 	box.room = box.candidates
 	return box.ended
+}
+
+// Boxes know only stored versions, and a cold read has its scout.
+func (r *Rows) mayUseBoxes(box *cellSearch) bool {
+	return box.boxes != nil && !r.table.addr.IsZero() && !r.isCold()
+}
+
+func (r *Rows) forBoxes() boxes.Table {
+	return boxes.Table{
+		Addr: r.table.addr, Layout: r.table.layout, Index: r.index, Storage: r.storage,
+		Rows: &r.table.maps[0], Entries: &r.table.maps[r.position],
+	}
 }
 
 // gatherCandidates takes several entries from the index. The rows of one place lie all over their table, so reading
@@ -66,6 +75,9 @@ func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 		gathered = append(gathered, boxes.Hit{Entry: entry.Key})
 	}
 	box.candidates, box.room, box.keyBytes = gathered, gathered, keyBytes
+	if r.mayUseBoxes(box) {
+		box.boxes.Earn(r.forBoxes(), len(gathered))
+	}
 	if r.table.maps[0].Pending() > 0 || len(gathered) == 0 {
 		return turns.Step(ctx)
 	}

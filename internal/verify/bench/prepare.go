@@ -22,13 +22,15 @@ type record struct {
 	History  int `json:"history"`
 	Branches int `json:"branches"`
 	Edited   int `json:"edited"`
+	// HasStreets is false for data that an older version prepared.
+	HasStreets bool `json:"has_streets"`
 	// Runs counts the plans made so far.
 	Runs uint64 `json:"runs"`
 	// Dirty lists the branches that may not be as prepared. It is saved before they are touched.
 	Dirty []workload.Branch `json:"dirty"`
 }
 
-const recordFormat = 2
+const recordFormat = 1
 
 func (t *trial) catalog() workload.Catalog {
 	return workload.Catalog{
@@ -50,6 +52,9 @@ func (t *trial) readRecord() error {
 		return fmt.Errorf("%s is damaged, or from another version: use a new --dir", t.recordPath())
 	}
 	r, want := t.record, t.catalog()
+	if t.Windows > 0 && !r.HasStreets {
+		return fmt.Errorf("%s was prepared without streets: use --windows 0, or a new --dir", t.recordPath())
+	}
 	if r.Atlas != want.Atlas || r.History != want.History || r.Branches > want.Branches ||
 		r.Edited != min(want.Edited, r.Branches) {
 		return fmt.Errorf("%s was prepared with --seed %d --data %d --history %d --branches %d --edited-branches %d: "+
@@ -83,6 +88,7 @@ func (t *trial) prepare(ctx context.Context) error {
 		if err := target.LoadAtlas(ctx, catalog); err != nil {
 			return err
 		}
+		t.record.HasStreets = !target.Dolt
 	}
 	var branches []workload.Branch
 	for _, b := range t.record.Dirty {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func newWorld(t *testing.T, seed uint64, cacheBytes, pageBytes int64) *world {
 	}
 	w.cache.limits = limits{
 		splitAbove: 24, mostInPack: 1 << 10, inPage: 2, mostInPatch: 6, fewChanges: 4, mostChanges: 40, firstSteps: 64,
-		mostSteps: 256,
+		mostSteps: 256, leastCredit: math.MinInt64,
 	}
 	d := layout.Definition{PrimaryKey: []uint64{0}, Collation: sql.Collation_Default, Indexes: []layout.IndexDefinition{
 		{Index: serial.Index{Name: "g", Spatial: true, PrefixLengths: []uint16{0}}, Tags: []uint64{2}},
@@ -341,6 +342,26 @@ func TestANodeThatKeepsAPartFetchesNothingForBoxes(t *testing.T) {
 		_, spare := w.search(version, areas[0])
 		require.Zero(t, spare, "rows that have come since are still unknown")
 	}
+}
+
+func TestBoxesAreBuiltOnlyAsSearchesPayForThem(t *testing.T) {
+	w := newWorld(t, 1, 64<<20, 64<<20)
+	w.cache.leastCredit = int64(w.cache.splitAbove)
+	first, area := w.edit(w.empty, 2000, 2000), w.area()
+	for _, version := range []*snapshot{first, w.edit(first, 1, 2000)} {
+		w.chunks.Calls()
+		answered, _ := w.search(version, area)
+		reads, _ := w.chunks.Calls()
+		require.False(t, answered)
+		require.Zero(t, reads)
+	}
+	searches := 0
+	for answered := false; !answered; answered, _ = w.search(first, area) {
+		w.cache.Earn(first.Table, 1)
+		searches++
+		require.Less(t, searches, 1000)
+	}
+	require.GreaterOrEqual(t, int64(searches), w.cache.leastCredit)
 }
 
 func TestSearchesAtOnce(t *testing.T) {

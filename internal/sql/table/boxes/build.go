@@ -76,6 +76,7 @@ func (r *reader) entriesIn(index tree.Tree, square tuple.Square, level, most int
 }
 
 func (c *Cache) fill(p *pack, r *reader, entries []tuple.Tuple) error {
+	p.entries = len(entries)
 	release, err := memory.Reserve(int64(len(entries) * itemBytes))
 	if err != nil {
 		return err

@@ -34,6 +34,7 @@ type anchor struct {
 // lineage has the anchors of one index. A change to their list makes a new one.
 type lineage struct {
 	anchors []*anchor
+	credit  *credit
 	// misses counts the searches of versions that are far from all, and clock is the highest anchor.used.
 	misses, clock atomic.Uint64
 }
@@ -98,14 +99,22 @@ func (c *Cache) viewOf(s *search) (view, error) {
 	name := s.table.lineageName()
 	l, found := c.lineages.Get(name)
 	if !found {
-		return c.addAnchor(&s.table, c.newRegion())
+		if _, err := c.addAnchor(&s.table, c.newRegion()); err != nil {
+			return view{}, err
+		} else if l, found = c.lineages.Get(name); !found {
+			return view{}, errLost
+		}
 	}
+	s.credit = l.credit
 	known, isKnown := c.versions.Get(versionName(name, s.table.Addr))
 	for _, a := range l.anchors {
 		if a.id == known.anchor {
 			l.use(a)
 			return view{a, known.changes}, nil
 		}
+	}
+	if !s.maySpend() {
+		return view{}, errUnearned
 	}
 	if !isKnown || known.anchor != 0 {
 		if v, err := s.reader().nearest(l, c.firstSteps); err == nil {
@@ -166,9 +175,9 @@ func (c *Cache) addAnchor(t *Table, plane region) (view, error) {
 	added, name := &anchor{id: c.counter.Add(1), rows: rows, plane: plane}, t.lineageName()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	next := &lineage{anchors: []*anchor{added}}
+	next := &lineage{anchors: []*anchor{added}, credit: new(credit)}
 	if l, found := c.lineages.Get(name); found {
-		next.anchors = append(next.anchors, l.byRecentUse()...)
+		next.anchors, next.credit = append(next.anchors, l.byRecentUse()...), l.credit
 		next.clock.Store(l.clock.Load())
 	}
 	added.used.Store(next.clock.Add(1))

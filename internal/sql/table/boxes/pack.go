@@ -42,6 +42,7 @@ const fanoutBits = 3
 type pack struct {
 	name    packName
 	isSplit bool
+	entries int
 	// isTooLarge marks one that has no pages, since its entries are left to the index.
 	isTooLarge bool
 	// layers begins with the extent of each page, and ends with few.

@@ -33,11 +33,14 @@ var (
 
 // search is the state of one Search. The next uses its memory again.
 type search struct {
-	cache *Cache
-	ctx   *sql.Context
-	table Table
-	area  *geometry.Area
-	view  view
+	cache  *Cache
+	ctx    *sql.Context
+	table  Table
+	area   *geometry.Area
+	view   view
+	credit *credit
+	// spared counts the entries of split squares, all of whose rows a search of the index would have read.
+	spared int
 	// near is nil until the table is read.
 	near *reader
 
@@ -77,6 +80,7 @@ func (c *Cache) Search(ctx *sql.Context, t Table, area *geometry.Area, room []Hi
 	if err != nil {
 		return room, false
 	}
+	s.credit.earn(s.spared + len(s.found))
 	s.note(s.view.changes)
 	return s.hits(room), true
 }
@@ -84,7 +88,7 @@ func (c *Cache) Search(ctx *sql.Context, t Table, area *geometry.Area, room []Hi
 func (s *search) forget() {
 	clear(s.found)
 	clear(s.changes)
-	s.found, s.order, s.changes, s.packs, s.pageBytes = s.found[:0], s.order[:0], s.changes[:0], 0, 0
+	s.found, s.order, s.changes, s.packs, s.pageBytes, s.spared = s.found[:0], s.order[:0], s.changes[:0], 0, 0, 0
 }
 
 func (s *search) end() {
@@ -128,6 +132,7 @@ func (s *search) visit(r *region, square tuple.Square) error {
 	if err != nil || !p.isSplit {
 		return err
 	}
+	s.spared += p.entries
 	same := region{edition: p.name.edition}
 	for i := range 4 {
 		quarter, inner := square.Quarter(i), &same
@@ -173,12 +178,23 @@ func (s *search) build(r *region, square tuple.Square) (*pack, error) {
 	switch {
 	case s.pagesBuilt >= mostPagesBuilt:
 		return nil, errTooWide
+	case !s.maySpend():
+		return nil, errUnearned
 	case slices.ContainsFunc(s.view.changes, func(c change) bool { return square.Holds(c.square) }):
 		return nil, errUnanchored
 	}
 	mustSplit := r.quarters != nil
 	p, err := s.cache.once(s.ctx, name, func() (*pack, error) { return s.cache.build(s.reader(), name, mustSplit) })
-	if p != nil && !p.isSplit {
+	switch {
+	case p == nil && err != nil: // so that what keeps failing is seldom tried
+		s.credit.spend(s.cache.splitAbove)
+	case p == nil:
+	case p.isTooLarge:
+		s.credit.spend(s.cache.mostInPack / entriesPerRow)
+	case p.isSplit:
+		s.credit.spend(p.entries + s.cache.splitAbove/entriesPerRow)
+	default:
+		s.credit.spend(p.entries)
 		s.pagesBuilt += len(p.pages)
 	}
 	return p, err

@@ -1,0 +1,38 @@
+package boxes
+
+import (
+	"errors"
+	"sync/atomic"
+)
+
+// credit keeps boxes from costing much more than they spare. It counts rows: those that searches of an index read, or
+// would have read, less those that were read to build packs and to compare versions. So an index of points that is
+// searched now here and now there gets few packs, and one whose searches read many rows in vain gets all.
+type credit struct{ rows atomic.Int64 }
+
+const (
+	// mostCredit bounds what may be spent at once after a long time without need.
+	mostCredit = 1 << 16
+	// entriesPerRow are passed in an index for the cost of reading one row.
+	entriesPerRow = 16
+)
+
+var errUnearned = errors.New("searches have not yet read enough to pay for boxes")
+
+func (c *credit) earn(rows int) {
+	if rows > 0 && c.rows.Load() < mostCredit {
+		c.rows.Add(int64(rows))
+	}
+}
+
+func (c *credit) spend(rows int) { c.rows.Add(-int64(rows)) }
+
+// Earn is told how many entries a search has taken from the index itself.
+func (c *Cache) Earn(t Table, entries int) {
+	if l, found := c.lineages.Get(t.lineageName()); found {
+		l.credit.earn(entries)
+	}
+}
+
+// maySpend counts what the search has spared so far.
+func (s *search) maySpend() bool { return s.credit.rows.Load()+int64(s.spared) >= s.cache.leastCredit }
