@@ -111,6 +111,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [subqueries-as-statements](subqueries-as-statements.md): running a subquery apart from the plan around it
 - [dates-zones-and-json](dates-zones-and-json.md): what is stored, and what is shown
 - [spatial-functions](spatial-functions.md): relations and measures, on the plane and on the globe
+- [boxes](boxes.md): trees of boxes by region that all versions share, rows beside them, and large polygons
 - [searches-by-place](searches-by-place.md): joins, the nearest rows, and what a window costs in an index without boxes
 - [tags-and-scans](tags-and-scans.md): tags, totals and the top ten from the stored bytes
 - [settings-that-were-ignored](settings-that-were-ignored.md): where transactions end, and variables that did nothing

@@ -10,6 +10,8 @@ half. The table has a million generated lines of five vertices, about 300 m long
 SRID 4326. Their keys say nothing of their places, which is our worst case. A box is 0.1 degrees wide and has 104 of them.
 `cache_size` is 1 GiB, which holds the table.
 
+The sieve that this page describes has since given way to [boxes](boxes.md).
+
 ## One kind of search
 
 A condition becomes an expression whose value is an area, a list of boxes (`spatial.Search`). A relation gives the other
