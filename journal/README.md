@@ -252,4 +252,5 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [the-last-check-of-the-fixes](the-last-check-of-the-fixes.md): storms, upgrades and scripts on the mended program, with the runs that failed
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): repeated runs of the packages' tests, and the causes of those that failed
 - [results-of-earlier-releases](results-of-earlier-releases.md): what the storms gave before
+- [notes-of-earlier-releases](notes-of-earlier-releases.md): what each release changed, in full
 - [what-is-left-to-try](what-is-left-to-try.md): what is left to try

@@ -55,10 +55,9 @@ func TestThePagesThatTheSourceNamesExist(t *testing.T) {
 
 func TestTheTablesOfContentsListEachPageOnce(t *testing.T) {
 	t.Parallel()
-	readme, journal := proseOf(t, "README.md"), proseOf(t, "journal/README.md")
-	_, contents, _ := strings.Cut(readme, "## Documentation")
-	for _, page := range matching(t, "docs/*.md", "docs/*/*.md") {
-		assert.Equal(t, 1, strings.Count(contents, "("+page+")"), page)
+	contents, journal := proseOf(t, "docs/README.md"), proseOf(t, "journal/README.md")
+	for _, page := range matching(t, "docs/[a-z]*.md", "docs/*/*.md") {
+		assert.Equal(t, 1, strings.Count(contents, "("+strings.TrimPrefix(page, "docs/")+")"), page)
 	}
 	for _, page := range matching(t, "journal/[a-z]*.md") {
 		assert.Equal(t, 1, strings.Count(journal, "("+path.Base(page)+")"), page)
