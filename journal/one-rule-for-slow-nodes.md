@@ -29,6 +29,22 @@ exceeds the detour's cost and 40 ms.
 | Time each entry from the kernel's stamp of its arrival | TCP gives none for bytes that wait behind others, and an idle node would say nothing. Not built |
 | **Publish it apart, and go round only for a clear gain** | Chosen |
 
+## What it gains
+
+Real packets, 80 ms between regions, 200 changes a second, and four cores of a busy machine. Cells are the median and p99 in ms until the last sound replica shows a change, of single runs.
+
+| | `da4e7e51` | With the rule |
+|---|---|---|
+| A relay has 4 ms in each 100, for a minute; 2 replicas | 4,876; 8,088 | **88; 106**, and 234 at worst |
+| The same with 8 replicas, on cores that are 75% busy | | 96; 386 |
+| The same for 30 s, and its 2 replicas list a second relay | 89; 2,500 in that test | 87; 96 |
+| The relay is dead | 88; 418 in that test | 87; 183 |
+| It has 1 ms in each 25, keeps up, and is rightly kept | 62; 139 | 62; 130 |
+| The relay is dead and the courier has 2 ms in each 100; the last half of the run | 910; 2,531 | 97; 127 |
+
+The last row is uncertain: the rig guesses the courier from its connections, and seems to have struck another replica in five other runs. Without a fault, and with 6 replicas, the cores were 65 and 73% busy before, and 67 and 72% after.
+In the simulator each part is tested alone, and five of those tests fail without the rule.
+
 ## What I got wrong
 
 - **I took the detour's cost for its delay.** It also takes a second copy, since the relay still gets its own. On a simulated link that one copy fills to 70%, the first build left the data 10 to 16 s behind
@@ -40,4 +56,5 @@ exceeds the detour's cost and 40 ms.
 ## What is left
 
 - Two copies that fill a link to 85% gave up to 1.1 s of lag in the simulator, against 0.5 to 0.6 s for staying. That is under the limit for going back.
-- A starved node in the simulator does all its work in its turn, so only real processes and unit tests check the second measure.
+- A starved node in the simulator does all its work in its turn, so only unit tests check the second measure by itself.
+- A voter's figure travels only with its heartbeats. When a whole machine recovers, a relay may leave one for a few seconds in vain.

@@ -69,7 +69,12 @@ func (r *routing) taken() reflog.Position {
 }
 
 // Route returns what flows down to followers, and a channel that is closed when that changes.
-func (g *Group) Route() (protocol.Route, <-chan struct{}) { return g.routing.current() }
+// Its OwnDelay changes unannounced, and travels with the next heartbeat.
+func (g *Group) Route() (protocol.Route, <-chan struct{}) {
+	route, changed := g.routing.current()
+	route.OwnDelay = g.ownDelay.Delay()
+	return route, changed
+}
 
 func (r *routing) current() (protocol.Route, <-chan struct{}) {
 	r.mu.Lock()

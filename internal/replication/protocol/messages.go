@@ -71,7 +71,7 @@ type Route struct {
 	RollCalls []repo.RollCall `cbor:"21,keyasint,omitempty"`
 	// Seeking says that the voter is asking the relays for history, so that what is Lost may come back.
 	Seeking bool `cbor:"22,keyasint,omitempty"`
-	// OwnDelay is how long entries wait inside the sender, if that is long enough to matter. Delay leaves it out.
+	// OwnDelay is how long entries wait inside the sender. A follower gives zero if that cannot matter. Delay leaves it out.
 	OwnDelay time.Duration `cbor:"23,keyasint,omitempty"`
 }
 
