@@ -3,6 +3,7 @@ package primary
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,4 +26,20 @@ func TestABigCommitLandsWhileAnotherVotersDiskStalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABigCommitLandsWhileItsOwnVotersDiskStalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		_, others := r.roles()
+		r.agree()
+		resume := r.stall(others[0])
+		failsafe := time.AfterFunc(patience, resume)
+		imported := &branch{name: "import"}
+		require.NoError(t, others[0].set(imported, r.graph.Tree(big)))
+		require.True(t, failsafe.Stop(), "it has waited for the disk")
+		resume()
+		r.agree(imported)
+	})
 }
