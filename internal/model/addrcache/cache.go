@@ -148,7 +148,13 @@ func (c *Cache[V]) Wants(addr chunk.Addr) bool {
 }
 
 // Set keeps value, unless it alone weighs more than the cache may.
-func (c *Cache[V]) Set(addr chunk.Addr, value V) {
+func (c *Cache[V]) Set(addr chunk.Addr, value V) { c.set(addr, value, 0) }
+
+// SetUsed is Set for a value that is likely to be wanted soon. It lasts a whole lap of the hand, where another may be
+// the very next that the hand meets.
+func (c *Cache[V]) SetUsed(addr chunk.Addr, value V) { c.set(addr, value, used) }
+
+func (c *Cache[V]) set(addr chunk.Addr, value V, mark uint32) {
 	e := &entry[V]{addr: addr, value: value, bytes: int64(c.weigh(value))}
 	if e.bytes > c.maxBytes {
 		return
@@ -158,7 +164,7 @@ func (c *Cache[V]) Set(addr chunk.Addr, value V) {
 	c.replace(s, way, nil)
 	c.makeRoom(e.bytes)
 	c.replace(s, way, e)
-	s.tags[way].Store(tag)
+	s.tags[way].Store(tag | mark)
 	c.makeRoom(0) // another writer may have taken the same room
 }
 

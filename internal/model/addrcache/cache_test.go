@@ -103,3 +103,14 @@ func TestACrowdedCacheWantsOnlyWhatIsAskedForTwice(t *testing.T) {
 	require.False(t, c.Wants(addr(12)))
 	require.False(t, c.Wants(addr(10)), "it was too long ago")
 }
+
+func TestAValueThatIsWantedSoonOutlastsTheNextOnes(t *testing.T) {
+	const room, later, count = 2000, 500, 20_000
+	cache, lost := hundreds(room), 0
+	for n := range count {
+		if cache.SetUsed(addrOf(n), n); n >= later && !cache.Has(addrOf(n-later)) {
+			lost++
+		}
+	}
+	require.Less(t, lost, count/20) // Set loses two fifths
+}

@@ -82,7 +82,7 @@ func (c *closedNodes) put(ctx context.Context, out chunk.Putter, made chunk.Chun
 	}
 	n, err := ParseNode(made.Data)
 	if err == nil {
-		c.cache.part(n.level == 0).Set(made.Addr, n)
+		c.cache.part(n.level == 0).SetUsed(made.Addr, n)
 		c.cached++
 	}
 	return err

@@ -111,7 +111,7 @@ func (s Source) open(layout Layout, root *Node) (Tree, error) {
 func (t Tree) PutRoot(ctx context.Context, out chunk.ReadWriter) (chunk.Addr, error) {
 	addr, err := out.Put(ctx, t.Root.data)
 	if err == nil && t.Source.Cache != nil && t.Source.Scratch == nil {
-		t.Source.Cache.part(t.Root.level == 0).Set(addr, t.Root)
+		t.Source.Cache.part(t.Root.level == 0).SetUsed(addr, t.Root)
 	}
 	return addr, err
 }
