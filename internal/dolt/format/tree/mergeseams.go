@@ -1,15 +1,11 @@
 package tree
 
-import (
-	"context"
-
-	"github.com/relaychain/relaychain/internal/base/parallel"
-)
+import "context"
 
 // mergeSeams returns the keys that share a merge among cores. Its work lies in the subtrees of base that neither side
 // has kept. They are sought from the top down, until there are enough.
 func mergeSeams(ctx context.Context, base, ours, theirs Tree) (seams [][]byte, _ error) {
-	const enough, leavesWorthAPart = 8, 6
+	const enough = 8
 	var contested []subtree
 	sides := []keeper{{Tree: theirs}, {Tree: ours}}
 	for nodes := []*Node{base.Root}; len(nodes) > 0 && nodes[0].level > 0; {
@@ -26,16 +22,35 @@ func mergeSeams(ctx context.Context, base, ours, theirs Tree) (seams [][]byte, _
 			}
 		}
 	}
-	parts := len(contested)
-	if parts > 0 && contested[0].node.level == 1 {
-		parts /= leavesWorthAPart
+	nodes, err := guessNodes(ctx, base.Source, contested, sides)
+	if err != nil {
+		return nil, err
 	}
-	parts = min(parts, parallel.ReadyWays())
+	parts := min(partsForNodes(nodes), len(contested))
 	for i := 1; i < parts; i++ {
 		s := contested[i*len(contested)/parts-1]
 		seams = append(seams, append([]byte{}, s.node.keys.at(s.index)...))
 	}
 	return seams, nil
+}
+
+// guessNodes estimates how many nodes a merge writes, from the children of a few contested subtrees. Those of a replay
+// mostly have none that both sides changed, and those of a branch that has long gone its own way have dozens.
+func guessNodes(ctx context.Context, base Source, contested []subtree, sides []keeper) (int, error) {
+	const samples = 2
+	if len(contested) < samples || contested[0].node.level == 1 {
+		return len(contested), nil
+	}
+	var nodes [samples]*Node
+	for i := range nodes {
+		s := contested[(2*i+1)*len(contested)/(2*samples)]
+		var err error
+		if nodes[i], err = base.child(ctx, s.node, s.index); err != nil {
+			return 0, err
+		}
+	}
+	below, err := keptByNone(ctx, nodes[:], sides)
+	return len(contested) * (samples + len(below)*int(nodes[0].level)) / samples, err
 }
 
 func keptByNone(ctx context.Context, nodes []*Node, sides []keeper) (lost []subtree, err error) {

@@ -8,10 +8,17 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// PartsFor returns how many parts make some edits quickest. The parts share the edits, and then one core joins them.
+// PartsFor returns how many parts to cut some edits into.
 func PartsFor(edits int) int {
-	const editsPerSeam = 8 // take about as long
-	if parts := int(math.Sqrt(float64(edits / editsPerSeam))); parts > 1 {
+	const editsPerNode = 4
+	return partsForNodes(edits / editsPerNode)
+}
+
+// partsForNodes returns how many parts make it quickest to write some nodes. The parts share those, and then one core joins
+// them. Each part also writes a path of nodes that are thrown away, so it must have enough others to be worth that.
+func partsForNodes(nodes int) int {
+	const nodesPerSeam, nodesWorthAPart = 2, 16
+	if parts := min(int(math.Sqrt(float64(nodes/nodesPerSeam))), nodes/nodesWorthAPart); parts > 1 {
 		return min(parts, parallel.ReadyWays())
 	}
 	return 1
