@@ -76,7 +76,7 @@ func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 	}
 	box.candidates, box.room, box.keyBytes = gathered, gathered, keyBytes
 	if r.mayUseBoxes(box) {
-		box.boxes.Earn(r.forBoxes(), len(gathered))
+		box.boxes.Earn(r.forBoxes(), gathered)
 	}
 	if r.table.maps[0].Pending() > 0 || len(gathered) == 0 {
 		return turns.Step(ctx)

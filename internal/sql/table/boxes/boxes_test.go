@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -83,7 +82,7 @@ func newWorld(t *testing.T, seed uint64, cacheBytes, pageBytes int64) *world {
 	}
 	w.cache.limits = limits{
 		splitAbove: 24, mostInPack: 1 << 10, inPage: 2, mostInPatch: 6, fewChanges: 4, mostChanges: 40, firstSteps: 64,
-		mostSteps: 256, leastCredit: math.MinInt64,
+		mostSteps: 256, isFree: true,
 	}
 	d := layout.Definition{PrimaryKey: []uint64{0}, Collation: sql.Collation_Default, Indexes: []layout.IndexDefinition{
 		{Index: serial.Index{Name: "g", Spatial: true, PrefixLengths: []uint16{0}}, Tags: []uint64{2}},
@@ -346,7 +345,7 @@ func TestANodeThatKeepsAPartFetchesNothingForBoxes(t *testing.T) {
 
 func TestBoxesAreBuiltOnlyAsSearchesPayForThem(t *testing.T) {
 	w := newWorld(t, 1, 64<<20, 64<<20)
-	w.cache.leastCredit = int64(w.cache.splitAbove)
+	w.cache.isFree = false
 	first, area := w.edit(w.empty, 2000, 2000), w.area()
 	for _, version := range []*snapshot{first, w.edit(first, 1, 2000)} {
 		w.chunks.Calls()
@@ -355,13 +354,36 @@ func TestBoxesAreBuiltOnlyAsSearchesPayForThem(t *testing.T) {
 		require.False(t, answered)
 		require.Zero(t, reads)
 	}
+	line, point := []Hit{{Entry: tuple.Append(nil, make([]byte, len(tuple.Cell{})))}}, make([]Hit, 1000)
+	for i := range point {
+		point[i].Entry = slices.Clone(line[0].Entry)
+	}
+	line[0].Entry[0] = 1
+	w.cache.Earn(first.Table, point)
 	searches := 0
 	for answered := false; !answered; answered, _ = w.search(first, area) {
-		w.cache.Earn(first.Table, 1)
+		w.cache.Earn(first.Table, line)
 		searches++
 		require.Less(t, searches, 1000)
 	}
-	require.GreaterOrEqual(t, int64(searches), w.cache.leastCredit)
+	require.GreaterOrEqual(t, searches, w.cache.splitAbove)
+}
+
+func TestARowThatIsNoShapeIsLeftToTheIndex(t *testing.T) {
+	w := newWorld(t, 0, 64<<20, 64<<20)
+	first := w.edit(w.empty, 10, 10)
+	areas := w.warm(first)
+	var rows []tree.Entry
+	for _, r := range first.roads {
+		endless := []byte{tuple.InlineMarker, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0xff, 0xff, 0xff, 0xff}
+		rows = append(rows, tree.Entry{Key: r.Key, Value: tuple.Append(nil, r.Value.Field(0), append(endless, make([]byte, 32)...))})
+	}
+	damaged := first.Table
+	damaged.Addr, damaged.Rows = chunk.Addr{1}, w.store(first.Layout.Primary, rows)
+	for range 2 * leastMisses {
+		_, answered := w.cache.Search(w.ctx, damaged, areas[0], nil)
+		require.False(t, answered)
+	}
 }
 
 func TestSearchesAtOnce(t *testing.T) {

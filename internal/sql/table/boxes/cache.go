@@ -34,13 +34,13 @@ type limits struct {
 	fewChanges, mostChanges int
 	// A new version is compared with anchors for firstSteps differences, and a much wanted one for mostSteps.
 	firstSteps, mostSteps int
-	// leastCredit must be there before any of that work begins.
-	leastCredit int64
+	// isFree lets that work begin without credit.
+	isFree bool
 }
 
 var usualLimits = limits{
 	splitAbove: 1024, mostInPack: 1 << 18, inPage: 24, mostInPatch: 128,
-	fewChanges: 32, mostChanges: 512, firstSteps: 512, mostSteps: 1 << 14, leastCredit: 1024,
+	fewChanges: 32, mostChanges: 512, firstSteps: 512, mostSteps: 1 << 14,
 }
 
 // unspilledBytes spares a node with few shapes the file.

@@ -35,7 +35,7 @@ func (r *reader) nearest(l *lineage, steps int) (view, error) {
 		default:
 			turn = step / 4 % len(running)
 		}
-		l.credit.spend(2)
+		l.credit.spend(rowsPerStep)
 		c := &running[turn]
 		if more, err := c.step(r, rows); err != nil {
 			if running = slices.Delete(running, turn, turn+1); len(running) == 0 || r.ctx.Err() != nil {

@@ -6,8 +6,8 @@ import (
 )
 
 // credit keeps boxes from costing much more than they spare. It counts rows: those that searches of an index read, or
-// would have read, less those that were read to build packs and to compare versions. So an index of points that is
-// searched now here and now there gets few packs, and one whose searches read many rows in vain gets all.
+// would have read, less those that were read to build packs and to compare versions. So an index that is seldom
+// searched gets few packs, and one whose searches read many rows in vain gets all.
 type credit struct{ rows atomic.Int64 }
 
 const (
@@ -15,6 +15,8 @@ const (
 	mostCredit = 1 << 16
 	// entriesPerRow are passed in an index for the cost of reading one row.
 	entriesPerRow = 16
+	// rowsPerStep are read for each difference between two versions.
+	rowsPerStep = 2
 )
 
 var errUnearned = errors.New("searches have not yet read enough to pay for boxes")
@@ -27,12 +29,23 @@ func (c *credit) earn(rows int) {
 
 func (c *credit) spend(rows int) { c.rows.Add(-int64(rows)) }
 
-// Earn is told how many entries a search has taken from the index itself.
-func (c *Cache) Earn(t Table, entries int) {
-	if l, found := c.lineages.Get(t.lineageName()); found {
-		l.credit.earn(entries)
+// Earn is told of the entries that a search has taken from the index itself. A point's cell is as good as a box, so
+// that earns nothing, and no search of a table of points ever waits for a pack.
+func (c *Cache) Earn(t Table, read []Hit) {
+	rows := 0
+	for i := range read {
+		if hasCell(read[i].Entry) && read[i].Entry[0] > 0 {
+			rows++
+		}
+	}
+	if rows == 0 {
+		return
+	} else if l, found := c.lineages.Get(t.lineageName()); found {
+		l.credit.earn(rows)
 	}
 }
 
 // maySpend counts what the search has spared so far.
-func (s *search) maySpend() bool { return s.credit.rows.Load()+int64(s.spared) >= s.cache.leastCredit }
+func (s *search) maySpend(rows int) bool {
+	return s.cache.isFree || s.credit.rows.Load()+int64(s.spared) >= int64(rows)
+}

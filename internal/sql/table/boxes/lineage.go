@@ -113,7 +113,7 @@ func (c *Cache) viewOf(s *search) (view, error) {
 			return view{a, known.changes}, nil
 		}
 	}
-	if !s.maySpend() {
+	if !s.maySpend(c.firstSteps * rowsPerStep) {
 		return view{}, errUnearned
 	}
 	if !isKnown || known.anchor != 0 {
@@ -133,6 +133,10 @@ func (c *Cache) viewOfFar(s *search, l *lineage) (view, error) {
 		return view{}, errFar
 	}
 	steps := int(min(uint64(c.mostSteps), misses*uint64(c.firstSteps)))
+	if !s.maySpend(steps * rowsPerStep) {
+		l.misses.Store(misses - 1)
+		return view{}, errUnearned
+	}
 	v, err := s.reader().nearest(l, steps)
 	switch {
 	case err == nil:

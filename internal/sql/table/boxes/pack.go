@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
@@ -107,7 +108,8 @@ func (c *Cache) pageOf(p *pack, i int) page {
 //
 //	count | extent ... | rank, start, key's start, value's start, end ... | entry, key, value ...
 //
-// The numbers are little-endian u32. A rank is the place of an entry in its pack, in the order of the index.
+// The numbers are little-endian u32. A rank has the level of an entry in its high byte, and below that its place in
+// the pack, in the order of the index.
 type page []byte
 
 const countSize, slotSize = 4, 20
@@ -128,6 +130,14 @@ func (p page) hit(i int) (hit Hit, rank uint32) {
 	return hit, binary.LittleEndian.Uint32(slot)
 }
 
+// touch sends for the bytes of a hit, so that the waits for those of several overlap.
+func (h *Hit) touch() {
+	if value := h.Row.Value; len(value) > 0 {
+		chunk.Touch(value)
+		runtime.KeepAlive(h.Row.Key[0] + value[len(value)-1])
+	}
+}
+
 // item is an entry on its way into a page.
 type item struct {
 	Hit
@@ -146,7 +156,7 @@ func newPage(items []*item) page {
 		p = it.extent.Append(p)
 	}
 	for _, it := range items {
-		p = binary.LittleEndian.AppendUint32(p, it.rank)
+		p = binary.LittleEndian.AppendUint32(p, uint32(it.Entry[0])<<24|it.rank)
 		for _, part := range [...]tuple.Tuple{nil, it.Entry, it.Row.Key, it.Row.Value} {
 			at += len(part)
 			p = binary.LittleEndian.AppendUint32(p, uint32(at))

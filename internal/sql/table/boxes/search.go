@@ -9,7 +9,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -178,7 +177,7 @@ func (s *search) build(r *region, square tuple.Square) (*pack, error) {
 	switch {
 	case s.pagesBuilt >= mostPagesBuilt:
 		return nil, errTooWide
-	case !s.maySpend():
+	case !s.maySpend(s.cache.splitAbove):
 		return nil, errUnearned
 	case slices.ContainsFunc(s.view.changes, func(c change) bool { return square.Holds(c.square) }):
 		return nil, errUnanchored
@@ -241,13 +240,13 @@ func (s *search) gatherFrom(p page) error {
 			continue
 		}
 		// Packs are visited in the order of their cells, and no cell is in two.
-		level := uint64(hit.Entry[0])
-		s.order = append(s.order, ((level<<packBits|uint64(s.packs))<<rankBits|uint64(rank))<<hitBits|uint64(len(s.found)))
+		level, place := uint64(rank>>24), uint64(rank%(1<<rankBits))
+		s.order = append(s.order, ((level<<packBits|uint64(s.packs))<<rankBits|place)<<hitBits|uint64(len(s.found)))
 		hit.IsInside = s.area.Encloses(&extent)
 		s.found = append(s.found, hit)
 	}
-	for i := before; i < len(s.found); i++ { // so that the waits for memory overlap
-		chunk.Touch(s.found[i].Row.Value)
+	for i := before; i < len(s.found); i++ {
+		s.found[i].touch()
 	}
 	if len(s.found) > before {
 		s.pageBytes += len(p)

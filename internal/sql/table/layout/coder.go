@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // Coder converts between one table's stored rows and the engine's. It is not safe for concurrent use.
@@ -277,6 +278,9 @@ func (c *Coder) keyField(ctx context.Context, part KeyField, row Row, values sql
 
 // cellOf uses the engine's bounding box, as Dolt does, so that each finds the other's entries.
 func cellOf(ctx context.Context, content []byte) (tuple.Cell, error) {
+	if err := geometry.CheckShape(content); err != nil { // another program may have stored it
+		return tuple.Cell{}, err
+	}
 	value, _, err := types.GeometryType{}.Convert(ctx, content)
 	if err != nil {
 		return tuple.Cell{}, err
