@@ -48,7 +48,11 @@ The check also found [an older bug in `--column`](bugs/stated-drop-applies-to-bo
 | Then of the older branch | 3,637 | 1,082 | 1,991 | 0 |
 
 Most of these histories are far from everyday, and many have true conflicts. The judge takes namesakes that both sides added for one column, as the manual does.
-`TestMergingMigratedBranchesEqualsMigratingFirst` must never be refused. It covers types, formulas and indexes, and passed 500 seeds.
+`TestMergingMigratedBranchesEqualsMigratingFirst` covers types, formulas and indexes, whose merges must succeed. In 500 seeds one crosswise merge was refused: its ancestors
+needed `--column`, which is not stored. The earlier check of one side's migrations found no wrong merge in 1,200, nor in 160 whose history Dolt wrote.
+
+`TestRandomMergesPicksAndRevertsGiveTheModelsRowsOrClash` now merges columns three-way in its model too. It failed once, at a merge, and the reason was not kept. Well over 50 further runs of
+the same seeds passed, as did 1,500 seeds. It took any answer with "error" in it for one, and a hash spells that about once in 1,000 runs. That is mended, but it is not proved to be the cause.
 
 ## Measured
 

@@ -315,7 +315,7 @@ func (m *mergeModel) bring(call string, base, theirs *modelCommit, parents ...*m
 		m.story = append(m.story, "-- "+answer)
 		return false
 	} else if !strings.Contains(answer, "nothing to commit") {
-		require.NotContains(m, answer, "error", "%v", m)
+		require.NotRegexp(m, "^error", answer, "%v", m) // a hash may spell that word too
 	}
 	require.True(m, ok, "it met no clash:\n%v", m)
 	m.note(want, parents...)

@@ -190,7 +190,7 @@ func TestNoValueIsLostOrMisplacedAcrossRandomMigrations(t *testing.T) {
 			}
 			if isOfDropped {
 				assert.Contains(t, answer, "merge refused", story)
-			} else if assert.NotContains(t, answer, "error", story) {
+			} else if assert.NotRegexp(t, "^error", answer, story) {
 				assert.Equal(t, w.want(m.columns), conn.Ask(fmt.Sprintf("SELECT %s FROM t WHERE id = %d", m.columns.names(), w.id)), story)
 			}
 		}
