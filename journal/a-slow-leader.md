@@ -38,7 +38,8 @@ So it goes by the rule for all slow nodes. Each voter measures how late its goro
 delay has exceeded twice an heir's for five ticks, by 40 ms or by what the heir's links or disk would cost. The worst fades by half in 4.4 s, which is the probation: if the lead itself
 starves its holder, it moves about 12 times a minute. No timer could go for this, since the others judge links, a disk that hangs, or one long job.
 
-On real processes, with 200 writes a second at the other voters for a minute, the p99 was then 127 ms (one run).
+On real processes, with 200 writes a second at the other voters for a minute, the p99 was then 63 and 127 ms, against 693 ms at da4e7e51 (one run).
+With 5 ms in each 100 it was 314 ms (one run), and the worst 683 ms.
 
 A disk's delay is left out of the leader's own, since [no small write waits for it.](confirming-at-the-majority.md) Writes that clients send to the starved voter itself stay slow.
 

@@ -39,13 +39,13 @@ change of members leaves the data on a majority.
 
 Real processes on three cores, 100 writes a second to one branch through all three voters, 80 ms between regions. The figure is the p99 to the last replica.
 
-| The leader's syncs | da4e7e51 | Now, data in memory | Now, on a disk that other programs kept busy |
-|---|--:|--:|--:|
-| Not delayed | | 61 ms | |
-| 0.5 s | 3.2 s | 59 and 60 ms | 120 ms |
-| 3 s | 11 s, and 328 writes refused | 61 and 61 ms | 165 ms |
+| The leader's syncs | da4e7e51, data in memory | Now, in memory | Now, on a disk | The same, earlier, with the disk shared with builds |
+|---|--:|--:|--:|--:|
+| Not delayed | | 61 ms | 54 ms | |
+| 0.5 s | 3.2 s | 59 and 60 ms | 58 ms | 120 ms |
+| 3 s | 11 s, and 328 writes failed | 61 and 61 ms | 57 ms | 165 ms |
 
-Each figure is one run of 15 s, and those of da4e7e51 had their data in memory.
+Each figure is one run of 15 s. The last column had no control, so it is not shown that the builds were its cause.
 
 In the simulator of the real primaries the slowest write is under 100 ms, and no read is refused, with a minority's syncs at up to 4 s. `TestSimulationWithSlowDisks`
 adds slow disks to all other faults, and checks that some starts find the state machine ahead of the log.
