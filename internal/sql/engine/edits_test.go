@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -169,5 +170,31 @@ func TestLongListsOfKeysFindWhatAScanDoes(t *testing.T) {
 			require.Contains(t, want, "INT")
 			require.Equal(t, want, im.ask(fmt.Sprintf(query, list), nil), query)
 		}
+	}
+}
+
+// BenchmarkChangeset times the statements of a long transaction, whose rows lie in runs among 100,000.
+func BenchmarkChangeset(b *testing.B) {
+	const stored, rows, run = 100_000, 500, 20
+	im, random := newImporter(b), rand.New(rand.NewPCG(1, 1))
+	im.must(nodesTable, insertNodes(random.Perm(stored), 1))
+	starts := random.Perm(stored / run)
+	for _, edit := range edits {
+		if edit.statements > 1 {
+			continue
+		}
+		b.Run(edit.name, func(b *testing.B) {
+			var queries []string
+			for some := range slices.Chunk(starts[:40*rows/run], rows/run) {
+				ids := make([]int, rows)
+				for i := range ids {
+					ids[i] = some[i/run]*run + i%run
+				}
+				queries = append(queries, edit.statement(ids, 2))
+			}
+			for i := 0; b.Loop(); i++ {
+				im.must("BEGIN", queries[i%len(queries)], "ROLLBACK")
+			}
+		})
 	}
 }

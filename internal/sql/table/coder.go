@@ -287,6 +287,10 @@ func (c *coder) testChecksFrom(ctx *sql.Context, first int, values sql.Row) erro
 	return nil
 }
 
+func areSameValues(ctx *sql.Context, a, b sql.Row) bool {
+	return slices.EqualFunc(a, b, func(a, b any) bool { return isSameValue(ctx, a, b) })
+}
+
 // isSameValue reports whether two values of one column are stored alike, whatever its collation says of them.
 func isSameValue(ctx *sql.Context, a, b any) bool {
 	switch a := a.(type) {

@@ -212,20 +212,25 @@ type writtenKeys struct {
 	removed bool
 }
 
-// protectWrite locks a row that a change leaves as the transaction found it. Any other shows in the transaction's
-// edits, where a replay finds it. Both rows have the same key, and one may be the zero Row.
-func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout.Row) error {
-	name, l, key := w.name, w.table.layout, after.Key
-	if !after.Exists() {
-		key = before.Key
+// keyOfChange takes rows with the same key, of which one may be the zero Row.
+func keyOfChange(before, after layout.Row) tuple.Tuple {
+	if after.Exists() {
+		return after.Key
 	}
+	return before.Key
+}
+
+// noteWrite is all of protectWrite for a change that makes a row differ for the first time. It reports false if the
+// transaction cannot have written that row before.
+func (r *Root) noteWrite(ctx context.Context, w *writer, before, after layout.Row) (mayRepeat bool, _ error) {
+	name, l, key := w.name, w.table.layout, keyOfChange(before, after)
 	if r.readMode() == WritersReads && r.protection.lastRead.picks(name, l, before) {
 		r.protection.lastRead.index = nil
 	}
 	r.protection.marks.noteWrite(name, l.Primary, key)
 	if mayUndo := r.store.MayUndo; mayUndo != nil && *mayUndo {
 		if err := r.protection.noteUndoable(ctx, w, key, before, after); err != nil {
-			return err
+			return false, err
 		}
 	}
 	written := r.protection.written[name]
@@ -241,8 +246,18 @@ func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout
 		written.highest = append(written.highest[:0], key...)
 	}
 	written.removed = written.removed || !after.Exists()
-	original := before
-	if !first && (before.Exists() || written.removed) {
+	return !first && (before.Exists() || written.removed), nil
+}
+
+// protectWrite locks a row that a change leaves as the transaction found it. Any other shows in the transaction's
+// edits, where a replay finds it. Both rows have the same key, and one may be the zero Row.
+func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout.Row) error {
+	mayRepeat, err := r.noteWrite(ctx, w, before, after)
+	if err != nil {
+		return err
+	}
+	name, l, key, original := w.name, w.table.layout, keyOfChange(before, after), before
+	if mayRepeat {
 		base, err := r.getFrom(ctx, r.base, name)
 		if err != nil || base == nil || base.layout.ID != l.ID { // then any other change of the table clashes
 			return err

@@ -124,7 +124,15 @@ func (r *recipeRun) on(ctx *sql.Context, s *statement, t *Table) error {
 	e.expected = len(r.sought.spans)
 	found := func(visit func(sql.Row) error) error { return drain(ctx, r.sought, visit) }
 	if sketching := r.newSketching(ctx, t, c, len(r.sought.spans), r.assignments); sketching != nil {
-		found = sketching.found(r.sought, r.search.unread, e)
+		count := func() { s.result.RowsAffected++ }
+		if len(r.assignments) > 0 {
+			count = func() {
+				s.updates.Matched++
+				s.updates.Updated++
+				c.rowNumber++
+			}
+		}
+		found = sketching.found(r.sought, r.search.unread, e, count)
 	}
 	only := &target{editor: e, coder: c}
 	if len(r.assignments) == 0 {
@@ -171,8 +179,8 @@ func hasRepeatableColumns(l *layout.Layout) bool {
 func (r *recipeRun) insertList(ctx *sql.Context, in *insertion, rows literals.List) error {
 	r.constants.Seek(rows)
 	for range rows.Count {
-		row, err := in.read(ctx, r.constants)
-		if err != nil {
+		row := in.begin()
+		if err := in.read(ctx, r.constants, row); err != nil {
 			return err
 		}
 		if err := turns.SmallStep(ctx); err != nil {

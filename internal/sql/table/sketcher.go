@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -26,7 +27,12 @@ type sketcher struct {
 	statement statement
 	formulas  formulas
 
-	kept    keeper
+	// sketch is that of the present row, and lies in the four slabs.
+	sketch  sketch
+	bytes   slab[byte]
+	values  slab[any]
+	flags   slab[bool]
+	entries slab[tuple.Tuple]
 	scratch layout.Row
 }
 
@@ -64,46 +70,71 @@ func (r *sketcher) passes(err error) bool {
 }
 
 // sketchListed sketches some rows of an INSERT. It stops at one whose values it cannot take, and returns those left.
-func (r *sketcher) sketchListed(plan insertPlan, rows literals.List, sketches []sketch) (rest literals.List) {
+func (r *sketcher) sketchListed(plan insertPlan, rows literals.List, part *sketchedPart) (rest literals.List) {
 	plan.onDuplicate = r.formulas.assignments
 	in := &insertion{statement: &r.statement, insertPlan: plan, coder: r.coder}
 	r.constants.Seek(rows)
-	for i := range sketches {
+	for i := range rows.Count {
+		listed := r.constants.Rest(1)
 		rest = r.constants.Rest(rows.Count - i)
-		row, err := in.read(r.ctx, r.constants)
-		if !r.passes(err) {
+		d := r.begin()
+		d.listed = r.newRow()
+		if !r.passes(in.read(r.ctx, r.constants, d.listed)) {
 			return rest
 		}
-		sketches[i].listed = row
-		r.sketchOffer(in, &sketches[i])
+		var row foregoneRow
+		if after := r.sketchOffer(in, d); after != nil {
+			row = r.foretell(part, d, after)
+			if column := r.layout.AutoIncrement; column >= 0 {
+				row.given, row.kept = d.offered.values[column], after.values[column]
+			}
+			row.listed = listed
+		}
+		r.end(part, i, &row)
 	}
 	return literals.List{}
 }
 
-func (r *sketcher) sketchOffer(in *insertion, d *sketch) {
+// sketchOffer returns the row that is to be stored, if the statement would count it as it does a foregone one.
+func (r *sketcher) sketchOffer(in *insertion, d *sketch) (after *rowForms) {
 	row := d.listed
 	if slices.Contains(row.given, false) {
 		if !r.formulas.hasRules {
-			return
+			return nil
 		}
-		row.values = row.values.Copy()
+		row.values = append(r.values.take(len(row.values))[:0], row.values...)
 	}
 	if !r.passes(r.coder.fill(r.ctx, row, r.needsGivenKey)) {
-		return
+		return nil
 	}
 	d.offered.values = row.values
 	if d.offered.encoded = r.keep(r.coder.Encode(r.ctx, row.values, r.scratch)); !d.offered.encoded.Exists() {
-		return
+		return nil
 	}
-	isTaken := r.sight(d, d.offered.encoded.Key) && d.stored.encoded.Exists()
-	if !isTaken || in.replaces {
+	if isTaken := r.sight(d, d.offered.encoded.Key) && d.stored.encoded.Exists(); !isTaken {
 		r.index(&d.offered)
+		return &d.offered
+	} else if in.replaces {
+		return r.sketchReplacement(d)
+	} else if in.updated == nil || !r.decode(d, nil) || in.onDuplicate == nil {
+		return nil
 	}
-	if !isTaken || !in.replaces && in.updated == nil || !r.decode(d, nil) || in.onDuplicate == nil {
-		return
+	both := append(append(r.values.take(2 * len(row.values))[:0], d.stored.values...), row.values...)
+	revised, changed, err := in.revise(r.ctx, d.stored.values, both)
+	if !r.encodeRevision(d, revised, changed, err) || !bytes.Equal(d.offered.encoded.Key, d.stored.encoded.Key) {
+		return nil
 	}
-	after, changed, err := in.revise(r.ctx, d.stored.values, row.values, nil)
-	r.encodeRevision(d, after, changed, err)
+	return &d.revised
+}
+
+// sketchReplacement returns the new row if deleting the old one first comes to the same as changing it.
+func (r *sketcher) sketchReplacement(d *sketch) (after *rowForms) {
+	r.index(&d.offered)
+	if !r.decode(d, nil) || !r.isOriginal(d) || areSameValues(r.ctx, d.stored.values, d.offered.values) ||
+		slices.ContainsFunc(r.layout.Indexes, func(index *layout.Index) bool { return index.Unique }) {
+		return nil
+	}
+	return &d.offered
 }
 
 // needsGivenKey takes the place of insertion.number.
@@ -117,23 +148,62 @@ func (r *sketcher) needsGivenKey(_ *sql.Context, row newRow) error {
 }
 
 // sketchSought sketches some rows of an UPDATE or a DELETE. It gives no stored values to a row that is not wanted.
-func (r *sketcher) sketchSought(sought *Rows, unread []int, sketches []sketch) {
+func (r *sketcher) sketchSought(sought *Rows, unread []int, part *sketchedPart) {
 	assignments := bindConstants(r.formulas.assignments, r.write, r.constants, r.coder.layout)
 	t := &updateTarget{target: &target{coder: r.coder}, assignments: assignments, columns: columnsOf(assignments)}
-	for i := range sketches {
-		d, key := &sketches[i], sought.spans[i].onlyKey(len(sought.index.Fields))
-		if key == nil || !r.sight(d, key) {
-			continue
+	for i := range sought.spans {
+		var row foregoneRow
+		d, key := r.begin(), sought.spans[i].onlyKey(len(sought.index.Fields))
+		if key != nil && r.sight(d, key) {
+			if sought.row = d.stored.encoded; sought.row.Exists() && sought.row.Check() == nil && sought.filter.Passes(sought) {
+				row = r.sketchFound(t, unread, part, d)
+			}
 		}
-		sought.row = d.stored.encoded
-		if !sought.row.Exists() || sought.row.Check() != nil || !sought.filter.Passes(sought) ||
-			!r.decode(d, unread) || len(assignments) == 0 {
-			continue
-		}
-		after := d.stored.values.Copy()
-		changed, err := r.statement.revise(r.ctx, t, d.stored.values, after, after, nil)
-		r.encodeRevision(d, after, changed, err)
+		r.end(part, i, &row)
 	}
+}
+
+func (r *sketcher) sketchFound(t *updateTarget, unread []int, part *sketchedPart, d *sketch) (row foregoneRow) {
+	if deletes := len(r.write.Assigned) == 0; deletes {
+		r.index(&d.stored)
+		if row = r.foretell(part, d, new(rowForms)); row.isKnown {
+			return row
+		}
+	}
+	if !r.decode(d, unread) || len(t.assignments) == 0 {
+		return row
+	}
+	after := append(r.values.take(len(d.stored.values))[:0], d.stored.values...)
+	changed, err := r.statement.revise(r.ctx, t, d.stored.values, after, after, nil)
+	if !r.encodeRevision(d, after, changed, err) {
+		return row
+	}
+	return r.foretell(part, d, &d.revised)
+}
+
+// begin returns the empty sketch of the next row.
+func (r *sketcher) begin() *sketch {
+	r.sketch = sketch{}
+	return &r.sketch
+}
+
+// end gives a part its row, or else the sketch. The memory of a sketch that is not needed serves the next, while it is warm.
+func (r *sketcher) end(part *sketchedPart, i int, row *foregoneRow) {
+	if row.isKnown {
+		part.foregone[i] = *row
+	} else {
+		part.sketches[i], part.hasSketches = r.sketch, true
+	}
+	r.bytes.end(!row.isKnown)
+	r.values.end(!row.isKnown)
+	r.flags.end(!row.isKnown)
+	r.entries.end(!row.isKnown)
+}
+
+func (r *sketcher) newRow() newRow {
+	r.coder.rowNumber++
+	width := len(r.layout.Columns)
+	return newRow{r.values.take(width), r.flags.take(width)}
 }
 
 func (r *sketcher) sight(d *sketch, key tuple.Tuple) bool {
@@ -144,26 +214,28 @@ func (r *sketcher) sight(d *sketch, key tuple.Tuple) bool {
 }
 
 func (r *sketcher) decode(d *sketch, unread []int) bool {
-	values, err := r.coder.DecodeExcept(r.ctx, d.stored.encoded, unread)
-	if r.passes(err) {
+	values := r.values.take(len(r.layout.Columns))
+	if r.passes(r.coder.DecodeInto(r.ctx, values, d.stored.encoded, unread)) {
 		d.stored.values = values
 		r.index(&d.stored)
 	}
 	return d.stored.values != nil
 }
 
-func (r *sketcher) encodeRevision(d *sketch, after sql.Row, changed bool, outcome error) {
+// encodeRevision reports whether the sketch now has a changed row.
+func (r *sketcher) encodeRevision(d *sketch, after sql.Row, changed bool, outcome error) bool {
 	if !r.passes(outcome) {
-		return
+		return false
 	}
 	if changed {
 		d.revised.encoded = r.keep(r.coder.EncodeRevised(r.ctx, d.stored.encoded, d.stored.values, after, r.scratch))
 		if !d.revised.encoded.Exists() { // the values may be of any size
-			return
+			return false
 		}
 		r.index(&d.revised)
 	}
 	d.revised.values, d.changed = after, changed
+	return changed
 }
 
 // keep takes a row that was encoded into scratch. It gives the zero Row if that failed.
@@ -172,21 +244,23 @@ func (r *sketcher) keep(row layout.Row, outcome error) layout.Row {
 		return layout.Row{}
 	}
 	r.scratch = row
-	return layout.Row{Key: r.kept.keep(row.Key), Value: r.kept.keep(row.Value)}
+	return layout.Row{Key: r.keepBytes(row.Key), Value: r.keepBytes(row.Value)}
 }
+
+func (r *sketcher) keepBytes(data []byte) []byte { return append(r.bytes.take(len(data))[:0], data...) }
 
 func (r *sketcher) index(forms *rowForms) {
 	indexes := r.coder.layout.Indexes
-	if len(indexes) == 0 || !forms.encoded.Exists() {
+	if len(indexes) == 0 || !forms.encoded.Exists() || forms.entries != nil {
 		return
 	}
-	entries := make([]tuple.Tuple, len(indexes))
+	entries := r.entries.take(len(indexes))
 	for i, index := range indexes {
 		entry, err := r.coder.IndexKey(r.ctx, index, forms.encoded, r.scratch.Key)
 		if !r.passes(err) {
 			return
 		}
-		r.scratch.Key, entries[i] = entry, r.kept.keep(entry)
+		r.scratch.Key, entries[i] = entry, r.keepBytes(entry)
 	}
 	forms.entries = entries
 }

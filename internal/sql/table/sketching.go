@@ -35,6 +35,8 @@ type sketching struct {
 	// storage and rows are as the statement found them.
 	storage *edits.Storage
 	rows    edits.Map
+	// foretells is set if rows may be foregone, and treeIsOriginal if the tree of rows is as the transaction found it.
+	foretells, treeIsOriginal bool
 	// pattern is only ever copied.
 	pattern formulas
 	idle    chan *sketcher
@@ -42,12 +44,36 @@ type sketching struct {
 
 // sketchedPart is the work on some consecutive rows.
 type sketchedPart struct {
-	sketches [literals.PartSize]sketch
+	// A row that is foregone has no sketch. hasSketches is set if some row has.
+	foregone    [literals.PartSize]foregoneRow
+	sketches    [literals.PartSize]sketch
+	hasSketches bool
+	// scripts has the edits of the foregone rows, by the position of their index.
+	scripts []edits.Script
 	// rest are the last rows of an INSERT's part, whose values the statement must read for itself.
 	rest literals.List
 }
 
 var sketchedParts = sync.Pool{New: func() any { return new(sketchedPart) }}
+
+func newSketchedPart(l *layout.Layout) *sketchedPart {
+	part, indexes := sketchedParts.Get().(*sketchedPart), 1+len(l.Indexes)
+	part.scripts = slices.Grow(part.scripts[:0], indexes)[:indexes]
+	part.scripts[0].Begin(l.Primary)
+	for i, index := range l.Indexes {
+		part.scripts[1+i].Begin(index)
+	}
+	return part
+}
+
+// release leaves alone what it can, since a write to this memory takes it from the sketcher's core.
+func (p *sketchedPart) release() {
+	if clear(p.foregone[:]); p.hasSketches {
+		clear(p.sketches[:])
+	}
+	p.hasSketches, p.rest = false, literals.List{}
+	sketchedParts.Put(p)
+}
 
 // newSketching returns nil if a statement of so many rows does better without.
 func (r *recipeRun) newSketching(ctx *sql.Context, t *Table, c *coder, count int, assignments []assignment) *sketching {
@@ -73,6 +99,7 @@ func (r *recipeRun) newSketching(ctx *sql.Context, t *Table, c *coder, count int
 	return &sketching{
 		ctx: ctx, session: session, write: r.write, catalog: r.functions.Catalog, name: t.name, layout: l,
 		storage: new(t.root.storage), rows: table.maps[0], pattern: pattern, idle: make(chan *sketcher, parallel.BulkWays()),
+		foretells: t.root.mayBeForegone(ctx, t.name, l), treeIsOriginal: t.root.hasOriginalTree(ctx, t.name, table),
 	}
 }
 
@@ -123,7 +150,7 @@ func (g *sketching) each(
 			if err != nil || turns.Step(r.ctx) != nil {
 				return
 			}
-			part := sketchedParts.Get().(*sketchedPart)
+			part := newSketchedPart(g.layout)
 			first, end := bounds(i)
 			prepare(r, first, end, part)
 			parts[i] = part
@@ -138,8 +165,7 @@ func (g *sketching) each(
 			first, end := bounds(i)
 			err := finish(first, end, parts[i])
 			if parts[i] != nil {
-				*parts[i] = sketchedPart{}
-				sketchedParts.Put(parts[i])
+				parts[i].release()
 			}
 			return err
 		})
@@ -153,14 +179,24 @@ func (g *sketching) each(
 // insert is recipeRun.insertList for all of a statement's rows.
 func (g *sketching) insert(r *recipeRun, in *insertion) error {
 	plan := in.insertPlan
-	return g.each(g.write.Rows.Count, func(by *sketcher, first, end int, part *sketchedPart) {
-		part.rest = by.sketchListed(plan, g.write.Part(first), part.sketches[:end-first])
+	return g.each(g.write.Rows.Count, func(by *sketcher, first, _ int, part *sketchedPart) {
+		part.rest = by.sketchListed(plan, g.write.Part(first), part)
 	}, func(first, end int, part *sketchedPart) error {
 		if part == nil {
 			return r.insertList(g.ctx, in, g.write.Part(first))
 		}
 		for i := range end - first - part.rest.Count {
-			if err := in.addSketched(g.ctx, &part.sketches[i]); err != nil {
+			write, holds, err := in.editor.confirm(g.ctx, part, i)
+			switch {
+			case err != nil:
+			case holds:
+				err = in.addForegone(g.ctx, &write)
+			case part.foregone[i].isKnown:
+				err = r.insertList(g.ctx, in, part.foregone[i].listed)
+			default:
+				err = in.addSketched(g.ctx, &part.sketches[i])
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -168,8 +204,9 @@ func (g *sketching) insert(r *recipeRun, in *insertion) error {
 	})
 }
 
-// found visits the rows that a read of whole keys would give, and has an editor follow the sketch of each.
-func (g *sketching) found(sought *Rows, unread []int, e *editor) foundRows {
+// found visits the rows that a read of whole keys would give, and has an editor follow the sketch of each. It does not
+// visit those that are foregone, but writes them, and calls count.
+func (g *sketching) found(sought *Rows, unread []int, e *editor, count func()) foundRows {
 	among := func(first, end int) *Rows {
 		some := *sought
 		some.spans = sought.spans[first:end]
@@ -177,21 +214,31 @@ func (g *sketching) found(sought *Rows, unread []int, e *editor) foundRows {
 	}
 	return func(visit func(sql.Row) error) error {
 		return g.each(len(sought.spans), func(by *sketcher, first, end int, part *sketchedPart) {
-			by.sketchSought(among(first, end), unread, part.sketches[:end-first])
-		}, func(first, end int, part *sketchedPart) (err error) {
+			by.sketchSought(among(first, end), unread, part)
+		}, func(first, end int, part *sketchedPart) error {
 			if part == nil {
 				return drain(g.ctx, among(first, end), visit)
 			}
 			defer e.follow(nil)
-			for i := first; i < end && err == nil; i++ {
-				d := &part.sketches[i-first]
-				if e.follow(d); d.stored.values != nil {
+			for i := range end - first {
+				write, holds, err := e.confirm(g.ctx, part, i)
+				switch d := &part.sketches[i]; {
+				case err != nil:
+				case holds:
+					count()
+					err = e.writer.carryOut(g.ctx, &write)
+				case d.stored.values != nil:
+					e.follow(d)
 					err = visit(d.stored.values)
-				} else {
-					err = drain(g.ctx, among(i, i+1), visit)
+				default:
+					e.follow(d)
+					err = drain(g.ctx, among(first+i, first+i+1), visit)
+				}
+				if err != nil {
+					return err
 				}
 			}
-			return err
+			return nil
 		})
 	}
 }

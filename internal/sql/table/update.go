@@ -57,7 +57,6 @@ func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
 }
 
 func (s *statement) updateFound(ctx *sql.Context, targets []*updateTarget, each foundRows) error {
-	var info plan.UpdateInfo
 	err := each(func(found sql.Row) error {
 		row := found.Copy()
 		var earlier *stages
@@ -69,12 +68,13 @@ func (s *statement) updateFound(ctx *sql.Context, targets []*updateTarget, each 
 			if t.given != nil {
 				update = s.updateAndShow
 			}
-			if err := update(ctx, t, t.own(found), row, earlier, &info); err != nil {
+			if err := update(ctx, t, t.own(found), row, earlier); err != nil {
 				return err
 			}
 		}
 		return s.give(ctx, row)
 	})
+	info := s.updates
 	s.result.Info, s.result.RowsAffected = info, uint64(info.Updated) //nolint:gosec // a count of rows
 	if countsFoundRows(ctx) {
 		s.result.RowsAffected = uint64(info.Matched) //nolint:gosec // a count of rows
@@ -141,9 +141,7 @@ func (t *updateTarget) isReadBy(ctx *sql.Context, others []*updateTarget) bool {
 }
 
 // updateAndShow is updateRow for a target with given, which also shows its new values beside its later partners.
-func (s *statement) updateAndShow(
-	ctx *sql.Context, t *updateTarget, before, row sql.Row, earlier *stages, info *plan.UpdateInfo,
-) error {
+func (s *statement) updateAndShow(ctx *sql.Context, t *updateTarget, before, row sql.Row, earlier *stages) error {
 	if l := t.coder.layout; !l.Keyless && before[l.Primary.Declared[0]] == nil { // an outer join has no row
 		return nil
 	}
@@ -158,7 +156,7 @@ func (s *statement) updateAndShow(
 		}
 		return nil
 	}
-	if err := s.updateRow(ctx, t, before, row, earlier, info); err != nil {
+	if err := s.updateRow(ctx, t, before, row, earlier); err != nil {
 		return err
 	}
 	for _, stage := range append(*earlier, row) {
@@ -191,9 +189,7 @@ func refuseMovingTwice(targets []*updateTarget) error {
 
 // updateRow applies a target's assignments to the row before, which the statement has found as a part of row.
 // earlier is nil if there is one target.
-func (s *statement) updateRow(
-	ctx *sql.Context, t *updateTarget, before, row sql.Row, earlier *stages, info *plan.UpdateInfo,
-) error {
+func (s *statement) updateRow(ctx *sql.Context, t *updateTarget, before, row sql.Row, earlier *stages) error {
 	copies, err := t.meet(ctx, before)
 	if copies == 0 {
 		return err
@@ -208,7 +204,7 @@ func (s *statement) updateRow(
 		after = t.own(row)
 	}
 	for range copies {
-		info.Matched++
+		s.updates.Matched++
 		t.coder.rowNumber++
 		revised, changed := t.editor.sketch.revision(before)
 		if revised == nil {
@@ -219,7 +215,7 @@ func (s *statement) updateRow(
 			}
 		}
 		if err = t.editor.Revise(ctx, t.coder, before, revised, changed); err == nil && changed {
-			info.Updated++
+			s.updates.Updated++
 		}
 		if err := s.skipped(ctx, err); err != nil {
 			return err

@@ -27,7 +27,7 @@ func (in *insertion) upsert(ctx *sql.Context, rival sql.UniqueKeyError, values, 
 	before := rival.Existing
 	after, changed := in.editor.sketch.revision(before)
 	if after == nil {
-		if after, changed, err = in.revise(ctx, before, values, found); err != nil {
+		if after, changed, err = in.revise(ctx, before, slices.Concat(before, values, found)); err != nil {
 			return err
 		}
 	}
@@ -44,9 +44,9 @@ func (in *insertion) upsert(ctx *sql.Context, rival sql.UniqueKeyError, values, 
 	return in.give(ctx, after)
 }
 
-// revise gives a stored row as ON DUPLICATE KEY UPDATE leaves it.
-func (in *insertion) revise(ctx *sql.Context, before, values, found sql.Row) (after sql.Row, changed bool, err error) {
-	row := slices.Concat(before, values, found)
+// revise gives a stored row as ON DUPLICATE KEY UPDATE leaves it. That is the start of row, on which the
+// assignments are evaluated, and which begins with a copy of before.
+func (in *insertion) revise(ctx *sql.Context, before, row sql.Row) (after sql.Row, changed bool, err error) {
 	after = row[:len(before):len(before)]
 	for _, a := range in.onDuplicate {
 		if after[a.column], err = in.assigned(ctx, in.coder, a, row, after); err != nil {

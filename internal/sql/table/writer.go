@@ -78,7 +78,6 @@ func (w *writer) expect(rows int) {
 }
 
 func (w *writer) finish() (_ *contents, err error) {
-	const worthOtherCores = 256
 	finish := func(i int) (err error) {
 		entries := w.rows
 		if i > 0 {
@@ -87,7 +86,7 @@ func (w *writer) finish() (_ *contents, err error) {
 		w.table.maps[i], err = entries.Finish()
 		return err
 	}
-	if w.rows.Unsorted() >= worthOtherCores {
+	if w.rows.FinishesSlowly() || slices.ContainsFunc(w.indexes, (*indexWriter).FinishesSlowly) {
 		return w.table, parallel.Each(len(w.table.maps), finish)
 	}
 	for i := range w.table.maps {
@@ -240,26 +239,32 @@ func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
 			return err
 		}
 	}
-	w.changed = true
+	w.count(before, after)
 	for _, index := range w.indexes {
 		if err := index.apply(ctx); err != nil {
 			return err
 		}
 	}
-	if before.Exists() {
-		w.table.count--
-		if !bytes.Equal(before.Key, after.Key) {
-			if err := w.rows.Delete(ctx, before.Key); err != nil {
-				return err
-			}
+	if before.Exists() && !bytes.Equal(before.Key, after.Key) {
+		if err := w.rows.Delete(ctx, before.Key); err != nil {
+			return err
 		}
 	}
 	if !after.Exists() {
 		return nil
 	}
-	w.table.count++
-	w.table.autoIncrement = max(w.table.autoIncrement, nextAfter(w.table.layout, after))
 	return w.rows.Put(ctx, after.Key, after.Value)
+}
+
+// count brings the table's own figures up to date with a change.
+func (w *writer) count(before, after layout.Row) {
+	if w.changed = true; before.Exists() {
+		w.table.count--
+	}
+	if after.Exists() {
+		w.table.count++
+		w.table.autoIncrement = max(w.table.autoIncrement, nextAfter(w.table.layout, after))
+	}
 }
 
 // prepare works out a change's effect on an index, and refuses it if it breaks uniqueness.

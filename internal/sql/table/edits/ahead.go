@@ -56,7 +56,7 @@ func (b *Builders) hasRoom() bool {
 
 // build is the work on the oldest runs of a Map. It follows the build that the Map had before.
 type build struct {
-	runs []*batch
+	runs []*run
 	// isOvertaken is set once a later build has these runs too.
 	isOvertaken atomic.Bool
 	// result may be read once done is closed. It may have fewer of the runs, or be nil.

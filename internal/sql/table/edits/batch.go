@@ -31,7 +31,12 @@ type entry struct {
 	deleted            bool
 }
 
-func (b *batch) size() int { return len(b.data) + len(b.entries)*int(unsafe.Sizeof(entry{})) }
+const entrySize = int(unsafe.Sizeof(entry{}))
+
+func (b *batch) size() int { return len(b.data) + len(b.entries)*entrySize }
+
+// usedSize is size for some consecutive entries of a batch that was never sorted, whose data ends with the last of them.
+func (b *batch) usedSize() int { return b.size() - int(b.entries[0].at) }
 
 func (b *batch) sortKey(e entry) []byte { return b.data[e.at : e.at+e.sortSize] }
 
@@ -202,8 +207,8 @@ func (b *batch) find(prefix []byte) (edit tree.Edit, found bool) {
 }
 
 // merge joins two sorted batches into a new one.
-func merge(older, newer *batch) *batch {
-	merged := &batch{
+func merge(older, newer *batch) batch {
+	merged := batch{
 		data:      make([]byte, 0, len(older.data)+len(newer.data)),
 		entries:   make([]entry, 0, len(older.entries)+len(newer.entries)),
 		scattered: older.scattered || newer.scattered || !older.endsBefore(newer.sortKey(newer.entries[0])),

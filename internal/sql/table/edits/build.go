@@ -2,7 +2,6 @@ package edits
 
 import (
 	"context"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -37,9 +36,10 @@ func Build(
 	var all Map
 	for _, s := range sorters {
 		all.spilled = append(all.spilled, s.sorted.spilled...)
-		all.runs = append(all.runs, s.recent)
+		if len(s.recent.entries) > 0 {
+			all.runs = append(all.runs, newRun(*s.recent))
+		}
 	}
-	all.runs = slices.DeleteFunc(all.runs, func(run *batch) bool { return len(run.entries) == 0 })
 	return all.Settle(ctx, storage, index)
 }
 
@@ -59,7 +59,7 @@ func (s *sorter) put(ctx context.Context, key, value tuple.Tuple) error {
 		return nil
 	}
 	s.recent.sort()
-	sorted, replaced, err := s.spill(ctx, pending{spilled: s.sorted.spilled, runs: []*batch{s.recent}})
+	sorted, replaced, err := s.spill(ctx, pending{spilled: s.sorted.spilled, runs: []*run{newRun(*s.recent)}})
 	if err != nil {
 		return err
 	}

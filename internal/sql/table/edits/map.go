@@ -197,7 +197,7 @@ func (m Map) settlesCheaply(ctx context.Context, storage *Storage, index *layout
 	if err != nil {
 		return false, err
 	}
-	oldest, newest := m.runs[0], m.runs[len(m.runs)-1]
+	oldest, newest := m.runs[0].edits(), m.runs[len(m.runs)-1].edits()
 	first, err := t.SeekKey(ctx, oldest.edit(oldest.entries[0]).Key)
 	if err != nil {
 		return false, err
@@ -284,15 +284,23 @@ func rowAfter(edit tree.Edit) layout.Row {
 	return layout.Row{Key: edit.Key, Value: edit.Value}
 }
 
-// with returns the map with one more sorted run.
-func (m Map) with(run *batch) Map {
-	runs, kept := slices.Clone(m.runs), m.builtAhead()
-	if kept == 0 || !m.mayBuildAhead() {
-		m.build, kept = nil, 0
+// with returns the map with one more run.
+func (m Map) with(next *run) Map {
+	runs, kept := slices.Clone(m.runs), m.keptApart()
+	if kept == 0 {
+		m.build = nil
 	}
-	for len(runs) > kept && runs[len(runs)-1].size() < 2*run.size() {
-		run, runs = merge(runs[len(runs)-1], run), runs[:len(runs)-1]
+	for len(runs) > kept && runs[len(runs)-1].size < 2*next.size {
+		next, runs = newRun(merge(runs[len(runs)-1].edits(), next.edits())), runs[:len(runs)-1]
 	}
-	m.runs = append(runs, run)
+	m.runs = append(runs, next)
 	return m
+}
+
+// keptApart counts the oldest runs that are not merged with later ones.
+func (m Map) keptApart() int {
+	if !m.mayBuildAhead() {
+		return 0
+	}
+	return m.builtAhead()
 }

@@ -14,7 +14,7 @@ type pending struct {
 	// spilled are the older runs, oldest first. Their tiers never rise.
 	spilled []*spilledRun
 	// runs are in memory, oldest first.
-	runs []*batch
+	runs []*run
 }
 
 func (p pending) isEmpty() bool { return len(p.runs)+len(p.spilled) == 0 }
@@ -25,7 +25,7 @@ func (p pending) count() (count int) {
 		count += run.count
 	}
 	for _, run := range p.runs {
-		count += len(run.entries)
+		count += run.count
 	}
 	return count
 }
@@ -33,7 +33,7 @@ func (p pending) count() (count int) {
 // unspilled is the size of the runs in memory.
 func (p pending) unspilled() (size int) {
 	for _, run := range p.runs {
-		size += run.size()
+		size += run.size
 	}
 	return size
 }
@@ -58,7 +58,7 @@ func (p pending) memory() int {
 // cameInOrder reports that all edits are in memory, and that each came with a higher key than the one before.
 func (p pending) cameInOrder() bool {
 	for i, run := range p.runs {
-		if run.scattered || i > 0 && !p.runs[i-1].endsBefore(run.sortKey(run.entries[0])) {
+		if b := run.edits(); b.scattered || i > 0 && !p.runs[i-1].edits().endsBefore(b.sortKey(b.entries[0])) {
 			return false
 		}
 	}
@@ -71,7 +71,8 @@ func (p pending) lastKeys() (keys [][]byte) {
 		keys = append(keys, run.lastKeyOf(len(run.fences)-1))
 	}
 	for _, run := range p.runs {
-		keys = append(keys, run.sortKey(run.entries[len(run.entries)-1]))
+		b := run.edits()
+		keys = append(keys, b.sortKey(b.entries[len(b.entries)-1]))
 	}
 	return keys
 }
@@ -80,7 +81,7 @@ func (p pending) lastKeys() (keys [][]byte) {
 // the prefix also has the last word on it.
 func (p pending) find(prefix []byte) (_ tree.Edit, found bool, _ error) {
 	for _, run := range slices.Backward(p.runs) {
-		if edit, found := run.find(prefix); found {
+		if edit, found := run.edits().find(prefix); found {
 			return edit, true, nil
 		}
 	}
@@ -115,10 +116,11 @@ func (p pending) cut(parts int) [][]byte {
 		next -= run.count
 	}
 	for _, run := range p.runs {
-		for ; next < len(run.entries); next += step {
-			samples = append(samples, run.sortKey(run.entries[next]))
+		b := run.edits()
+		for ; next < len(b.entries); next += step {
+			samples = append(samples, b.sortKey(b.entries[next]))
 		}
-		next -= len(run.entries)
+		next -= len(b.entries)
 	}
 	slices.SortFunc(samples, bytes.Compare)
 	bounds := [][]byte{nil}
@@ -169,7 +171,7 @@ func (p pending) seek(low []byte) (cursors cursorHeap, _ error) {
 		cursors = append(cursors, c)
 	}
 	for _, run := range p.runs {
-		cursors = append(cursors, &cursor{age: len(cursors), edits: run})
+		cursors = append(cursors, &cursor{age: len(cursors), edits: run.edits()})
 	}
 	for _, c := range cursors {
 		if err := c.moveTo(c.edits.search(low)); err != nil {

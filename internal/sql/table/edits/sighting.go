@@ -40,6 +40,9 @@ func (m *Map) Sight(ctx context.Context, storage *Storage, primary *layout.Index
 	return Sighting{Row: row, key: key, in: m, inTree: true}, nil
 }
 
+// IsOfTree reports that no pending edit had the key.
+func (s *Sighting) IsOfTree() bool { return s.inTree }
+
 func (m *Map) hasEmptyTree() bool {
 	if m.root == nil {
 		return m.addr.IsZero()

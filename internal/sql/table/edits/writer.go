@@ -23,7 +23,10 @@ type Writer struct {
 	base            Map
 	leaving, recent *hashedBatch
 	room, expected  int
-	moving          chan moved
+	// loans follow recent. They are edits that still lie in their Scripts, where they take so many bytes.
+	loans     []batch
+	loanBytes int
+	moving    chan moved
 	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
 	inherited []*spilledRun
 
@@ -85,13 +88,20 @@ func (w *Writer) Delete(ctx context.Context, key tuple.Tuple) error {
 }
 
 func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
-	w.sortKey = w.index.Order.AppendSortKey(w.sortKey[:0], edit.Key)
-	if w.expected > 0 {
-		w.makeRoom(len(w.sortKey) + len(edit.Key) + len(edit.Value))
+	if err := w.copyLoans(ctx); err != nil {
+		return err
 	}
-	w.recent.add(w.sortKey, edit)
-	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
-		w.highest = append(w.highest[:0], w.sortKey...)
+	w.sortKey = w.index.Order.AppendSortKey(w.sortKey[:0], edit.Key)
+	return w.addBy(ctx, w.sortKey, edit)
+}
+
+func (w *Writer) addBy(ctx context.Context, sortKey []byte, edit tree.Edit) error {
+	if w.expected > 0 {
+		w.makeRoom(len(sortKey) + len(edit.Key) + len(edit.Value))
+	}
+	w.recent.add(sortKey, edit)
+	if w.highest != nil && bytes.Compare(sortKey, w.highest) > 0 {
+		w.highest = append(w.highest[:0], sortKey...)
 	}
 	if w.recent.size() < w.room {
 		return nil
@@ -106,7 +116,7 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 			full.entries = slices.Clone(full.entries) // as Find goes on reading them
 		}
 		full.sort()
-		base.runs = append(slices.Clip(base.runs), &full)
+		base.runs = append(slices.Clip(base.runs), newRun(full))
 		done <- w.move(ctx, base)
 	}(w.base, w.leaving.batch, w.moving)
 	return nil
@@ -247,10 +257,9 @@ func (w *Writer) sortAll(ctx context.Context) error {
 
 // sortRecent makes the recent edits a run of the base, which must not be moving.
 func (w *Writer) sortRecent() {
-	if len(w.recent.entries) > 0 {
-		last := w.recent.batch
-		last.sort()
-		w.base, w.recent = w.base.with(&last), &hashedBatch{}
+	if len(w.recent.entries)+len(w.loans) > 0 {
+		w.base = w.base.with(newRun(w.recent.batch, w.loans...))
+		w.recent, w.loans, w.loanBytes = &hashedBatch{}, nil, 0
 	}
 }
 
@@ -297,8 +306,12 @@ func (w *Writer) findHighest(ctx context.Context) error {
 	return nil
 }
 
-// Unsorted counts the edits that Finish will have to sort and merge.
-func (w *Writer) Unsorted() int { return len(w.recent.entries) }
+// FinishesSlowly reports whether Finish has many edits to sort and merge.
+func (w *Writer) FinishesSlowly() bool {
+	const manyBytes = 16 << 10
+	size, runs := w.recent.size()+w.loanBytes, w.base.runs
+	return size >= manyBytes && (w.moving != nil || len(runs) > w.base.keptApart() && runs[len(runs)-1].size < 2*size)
+}
 
 // Finish returns the new map, with less than the limit of its edits in memory.
 func (w *Writer) Finish() (Map, error) {

@@ -200,21 +200,29 @@ func (c *Coder) DecodeStored(ctx *sql.Context, row Row) (sql.Row, error) {
 }
 
 // DecodeExcept is DecodeStored with NULL for some more columns.
-func (c *Coder) DecodeExcept(ctx *sql.Context, row Row, unread []int) (values sql.Row, err error) {
-	if err := row.Check(); err != nil {
+func (c *Coder) DecodeExcept(ctx *sql.Context, row Row, unread []int) (sql.Row, error) {
+	values := make(sql.Row, len(c.layout.Columns))
+	if err := c.DecodeInto(ctx, values, row, unread); err != nil {
 		return nil, err
 	}
-	values = make(sql.Row, len(c.layout.Columns))
+	return values, nil
+}
+
+// DecodeInto is DecodeExcept into a row of NULLs.
+func (c *Coder) DecodeInto(ctx *sql.Context, values sql.Row, row Row, unread []int) (err error) {
+	if err := row.Check(); err != nil {
+		return err
+	}
 	for i := range c.layout.Columns {
 		if slices.Contains(unread, i) {
 			continue
 		}
 		column := &c.layout.Columns[i]
 		if values[i], err = column.Codec.Decode(ctx, c.blobs, row.At(column.Place)); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return values, nil
+	return nil
 }
 
 // Same reports whether two rows have, byte for byte, the same value in a column, wherever each keeps it.
