@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -148,12 +151,30 @@ func (g *keyGatherer) appendTo(list []TouchedKeys, table string) []TouchedKeys {
 	return append(list, TouchedKeys{table, g.index.Name, g.keys})
 }
 
-// Touched reads no tree.
-func (e *RowEdits) Touched(ctx context.Context) (touched Touched, _ error) {
-	for name := range e.bases {
-		edited := e.root.changed[name]
+// BeginTouched lists many keys on another core, while the caller builds the trees. The function that it returns gives the
+// list, which is nil if e is. It must be called while the Root can still be read, and may be called again.
+func (e *RowEdits) BeginTouched(ctx context.Context) func() (Touched, error) {
+	if e == nil {
+		return func() (Touched, error) { return nil, nil }
+	}
+	storage, tables := e.root.storage, maps.Clone(e.root.changed)
+	list := sync.OnceValues(func() (Touched, error) { return touchedIn(ctx, &storage, tables) })
+	if e.count >= worthBuildingAhead {
+		parallel.Go(func() {
+			_ = parallel.All(func() error { // which contains a panic. The caller meets it again, and any error.
+				_, err := list()
+				return err
+			})
+		})
+	}
+	return list
+}
+
+// touchedIn reads no tree.
+func touchedIn(ctx context.Context, storage *edits.Storage, tables map[string]*contents) (touched Touched, _ error) {
+	for name, edited := range tables {
 		for i, m := range edited.maps {
-			if g := (keyGatherer{index: edited.index(i), storage: &e.root.storage}); identifies(g.index) && m.Pending() > 0 {
+			if g := (keyGatherer{index: edited.index(i), storage: storage}); identifies(g.index) && m.Pending() > 0 {
 				if err := m.EditedKeys(ctx, func(key tuple.Tuple) bool { return g.addIdentity(ctx, key) }); err != nil {
 					return nil, err
 				}

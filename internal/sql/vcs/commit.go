@@ -9,7 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // CommitOptions describes the commit that a transaction becomes.
@@ -58,10 +57,8 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	t.clashed = c.Source
 	root := c.Commit.Root
 	unbuilt, err := c.Root.RowEdits(ctx)
-	var touched table.Touched
-	if unbuilt != nil {
-		touched, err = unbuilt.Touched(ctx)
-	}
+	touched := unbuilt.BeginTouched(ctx)
+	defer func() { _, _ = touched() }()
 	// The holder of LOCK TABLES asks afterwards for the addresses of its own tables.
 	if err == nil && c.Root.Dirty() && (unbuilt == nil || options.Amend || c.Root.HoldsLocks()) {
 		unbuilt = nil
@@ -89,9 +86,12 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	} else if written := c.Root.WrittenBytes(); written <= maxQueuedBytes && options.Alteration == nil {
 		d.editBytes = written
 	}
-	d.Meta, d.amend, d.Repeatable, d.Touched = options.Meta, options.Amend, options.Repeatable, touched
+	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, countersOf(t, c.Database))
 	if err := (lander{t}).buildAhead(ctx, &d); err != nil {
+		return Outcome{}, err
+	}
+	if d.Touched, err = touched(); err != nil {
 		return Outcome{}, err
 	}
 	landed, err := lander{t}.landForOwner(ctx, c, &d)
