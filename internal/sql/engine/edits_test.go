@@ -198,3 +198,15 @@ func BenchmarkChangeset(b *testing.B) {
 		})
 	}
 }
+
+func TestAByteOutsideASCIIIsFoundAnywhere(t *testing.T) {
+	for length := range 20 {
+		text := []byte(strings.Repeat("\x7f", length))
+		require.True(t, isASCII(text))
+		for i := range text {
+			text[i] = 0x80
+			require.False(t, isASCII(string(text)), "%q", text)
+			text[i] = 0x7f
+		}
+	}
+}

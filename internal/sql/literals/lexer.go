@@ -74,12 +74,12 @@ func (l *lexer) peek() byte {
 }
 
 func (l *lexer) take(class *[256]bool) string {
-	start, end := l.at, l.at
-	for end < len(l.text) && class[l.text[end]] {
-		end++
+	rest, count := l.text[l.at:], 0
+	for count < len(rest) && class[rest[count]] {
+		count++
 	}
-	l.at = end
-	return l.text[start:end]
+	l.at += count
+	return rest[:count]
 }
 
 // skip passes over spaces, and then over a sign if that comes next.
@@ -114,7 +114,7 @@ func (l *lexer) next() token {
 		return l.placeholder()
 	}
 	switch word := l.take(letters); {
-	case strings.EqualFold(word, "now") && strings.HasPrefix(l.text[l.at:], "()"):
+	case len(word) == len("now") && strings.EqualFold(word, "now") && strings.HasPrefix(l.text[l.at:], "()"):
 		l.at += len("()")
 		return token{kind: clock, text: word}
 	case l.peek() == '(':
@@ -176,6 +176,10 @@ func placeholderName(number int) string { return "v" + strconv.Itoa(number) }
 
 func (l *lexer) number() token {
 	start, found := l.at, integer
+	if plain := l.take(digits); plain != "" && len(plain) <= maxNumberLength && !letters[l.peek()] && l.peek() != '.' {
+		return token{kind: integer, text: plain}
+	}
+	l.at = start
 	if strings.HasPrefix(l.text[l.at:], "0x") {
 		l.at += len("0x")
 		if bytes := l.take(hexDigits); bytes != "" && len(bytes)%2 == 0 && !letters[l.peek()] {
@@ -220,7 +224,10 @@ func (l *lexer) quoted(found kind) token {
 			return token{}
 		}
 		end := l.at + length
-		backslashes := length - len(strings.TrimRight(l.text[l.at:end], `\`))
+		backslashes := 0
+		for backslashes < length && l.text[end-1-backslashes] == '\\' {
+			backslashes++
+		}
 		l.at = end + 1
 		switch {
 		case backslashes%2 == 1:

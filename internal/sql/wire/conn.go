@@ -28,6 +28,8 @@ const (
 	maxFrame    = 1<<24 - 1
 	readBuffer  = 4 << 10
 	writeBuffer = 16 << 10
+	// firstRoom is the most that a client gets for only announcing a packet. A statement of some hundred rows fits.
+	firstRoom = 64 << 10
 	// commandHead holds a command's code, and the number of its statement.
 	commandHead = 5
 )
@@ -120,8 +122,8 @@ func (c *Conn) readPacket(limit int) ([]byte, error) {
 	return c.readFrames(size, limit, nil)
 }
 
-// readFrames reads a packet whose first header announced size. It takes memory only as the bytes arrive, and none for
-// a packet that fits the read buffer. client is nil if the packet holds none of memory.Arriving.
+// readFrames reads a packet whose first header announced size. Past firstRoom it takes memory only as the bytes arrive,
+// and none for a packet that fits the read buffer. client is nil if the packet holds none of memory.Arriving.
 func (c *Conn) readFrames(size, limit int, client *memory.Client) (packet []byte, err error) {
 	if size <= min(readBuffer, limit) {
 		small, err := c.in.Peek(size)
@@ -136,7 +138,7 @@ func (c *Conn) readFrames(size, limit int, client *memory.Client) (packet []byte
 			return head, cmp.Or(err, ErrTooLarge)
 		}
 		for left := size; left > 0; {
-			more := min(left, max(len(packet), readBuffer))
+			more := min(left, max(len(packet), firstRoom))
 			packet = slices.Grow(packet, more)[:len(packet)+more]
 			if _, err := client.Fill(packet[len(packet)-more:], c.in); err != nil {
 				return nil, err
