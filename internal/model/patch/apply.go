@@ -151,7 +151,7 @@ func (a *applier) makeChunk(ctx context.Context, w *workshop, i int32) (_ []byte
 	if err := a.budget.Make(len(data)); err != nil || len(sources) == 0 {
 		return data, err
 	}
-	a.Edits[i], err = w.planEdit(sources[w.chief()].addr, data).edit(w.format, data)
+	a.Edits[i], err = w.edit(sources[w.chief()].addr, data)
 	return data, err
 }
 

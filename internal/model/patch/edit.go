@@ -13,39 +13,21 @@ type taking struct {
 	place, at int
 }
 
-// editPlan is what a script has shown of how a chunk differs from its chief source.
-type editPlan struct {
-	base chunk.Chunk
-	// isWorthADelta is false if half of the chunk is new, since no store would keep that. anchors may be nil.
-	isWorthADelta bool
-	anchors       []chunk.Anchor
-}
-
-// planEdit is for the chunk that a script has just made. The anchors are valid until the next.
-func (w *workshop) planEdit(chief chunk.Addr, data []byte) editPlan {
-	p := editPlan{base: chunk.Chunk{Addr: chief, Data: w.sources[w.chief()]}, isWorthADelta: 2*w.novel < len(data)}
+// edit describes the chunk that a script has just made as an edit of its chief source. It has no delta if half of the
+// chunk is new, since no store would keep that.
+func (w *workshop) edit(chief chunk.Addr, data []byte) (chunk.Edit, error) {
+	base := chunk.Chunk{Addr: chief, Data: w.sources[w.chief()]}
+	var delta chunk.Delta
 	// Diff also compresses the bytes that are new, which pays only if they are many.
 	const fewBytes = 400
-	if p.isWorthADelta && len(w.taken) > 0 && w.novel <= max(len(data)/8, fewBytes) && w.format.OpenNode(&w.made, data) {
-		p.anchors = w.anchorsIn(p.base.Data, data)
+	switch {
+	case 2*w.novel >= len(data):
+	case len(w.taken) > 0 && w.novel <= max(len(data)/8, fewBytes) && w.format.OpenNode(&w.made, data):
+		delta = chunk.DiffAlong(base.Data, data, w.anchorsIn(base.Data, data))
+	default:
+		delta = chunk.Diff(base.Data, data)
 	}
-	return p
-}
-
-// edit describes the chunk as an edit of its chief source.
-func (p editPlan) edit(format chunk.Format, data []byte) (chunk.Edit, error) {
-	var delta chunk.Delta
-	if p.anchors != nil {
-		delta = chunk.DiffAlong(p.base.Data, data, p.anchors)
-	} else if p.isWorthADelta {
-		delta = chunk.Diff(p.base.Data, data)
-	}
-	return chunk.NewEdit(format, p.base, data, delta)
-}
-
-// hasInBuffers reports whether the next item may overwrite a source.
-func (w *workshop) hasInBuffers(source []byte) bool {
-	return len(source) == 0 || slices.ContainsFunc(w.buffers[:], func(buf []byte) bool { return placeIn(buf[:cap(buf)], source) >= 0 })
+	return chunk.NewEdit(w.format, base, data, delta)
 }
 
 // anchorsIn says where the last script has put the entries of its chief source. w.made must be the node of data.

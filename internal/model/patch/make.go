@@ -39,53 +39,22 @@ func FirstMerged(sources []Source) int {
 // must be safe for concurrent use.
 func Make(ctx context.Context, format chunk.Format, old chunk.Getter, items []Item) ([]byte, error) {
 	m := maker{format: format, items: items}
-	if err := m.writeScripts(ctx, old); err != nil {
+	plain, err := m.make(ctx, old)
+	if err != nil {
 		return nil, err
 	}
-	return seal(join(m.list()), trustFrame)
+	return seal(plain, trustFrame)
 }
 
 // MakeAndCheck is Make that also returns what Apply would give, and has made sure of that. It costs far less than Apply,
 // since it neither reads the sources again nor hashes.
 func MakeAndCheck(ctx context.Context, format chunk.Format, old chunk.Getter, items []Item) ([]byte, Result, error) {
 	m := maker{format: format, items: items, Result: Result{Edits: make([]chunk.Edit, len(items))}}
-	// Listing and compressing leave most cores idle, so the edits wait until then. Busy cores make them while the bytes are near.
-	const worthPuttingOff = 100
-	if len(items) >= worthPuttingOff && parallel.ReadyWays() > parallel.Ways() {
-		m.editPlans = make([]editPlan, len(items))
-	}
-	var sealed []byte
-	finish := func() (err error) {
-		sealed, err = m.sealAndCheck(join(m.list()))
-		return err
-	}
-	err := m.writeScripts(ctx, old)
-	if err == nil && m.editPlans != nil {
-		err = parallel.All(finish, m.makeEdits)
-	} else if err == nil {
-		err = finish()
-	}
+	plain, err := m.make(ctx, old)
 	if err != nil {
 		return nil, Result{}, err
 	}
-	return sealed, m.Result, nil
-}
-
-func (m *maker) makeEdits() error {
-	const worthACore = 50 // which leaves cores for the frames
-	return parallel.InShares(len(m.items), worthACore, func(first, end int) (err error) {
-		for i := first; i < end && err == nil; i++ {
-			if p, data := m.editPlans[i], m.items[i].Data; p.base.Data != nil {
-				chunk.Touch(p.base.Data)
-				chunk.Touch(data)
-				m.Edits[i], err = p.edit(m.format, data)
-			}
-		}
-		return err
-	})
-}
-
-func (m *maker) sealAndCheck(plain []byte) (sealed []byte, err error) {
+	var sealed []byte
 	compress := func() (err error) {
 		sealed, err = seal(plain, checkFrame)
 		return err
@@ -97,12 +66,12 @@ func (m *maker) sealAndCheck(plain []byte) (sealed []byte, err error) {
 		return err
 	}
 	const worthACore = 200
-	if len(m.items) < worthACore {
+	if len(items) < worthACore {
 		err = cmp.Or(readBack(), compress())
 	} else {
 		err = parallel.All(readBack, compress)
 	}
-	return sealed, err
+	return sealed, m.Result, err
 }
 
 var errMisread = errors.New("internal error: a patch does not read as it was written")
@@ -112,8 +81,6 @@ type maker struct {
 	items  []Item
 	// Result has Edits only if they are wanted.
 	Result
-	// editPlans is nil unless Edits are made after all scripts. Those that were made at once have the zero plan.
-	editPlans []editPlan
 	// read is the patch as check has read it back.
 	read plan
 	// Item i is made by scripts[i] from sources[i].
@@ -123,7 +90,8 @@ type maker struct {
 	budget  Budget
 }
 
-func (m *maker) writeScripts(ctx context.Context, old chunk.Getter) error {
+// make returns a plain patch.
+func (m *maker) make(ctx context.Context, old chunk.Getter) ([]byte, error) {
 	count := len(m.items)
 	m.Chunks = make([]chunk.Chunk, count)
 	m.places = newItemPlaces(m.Chunks)
@@ -133,7 +101,7 @@ func (m *maker) writeScripts(ctx context.Context, old chunk.Getter) error {
 	}
 	m.scripts, m.sources = make([]script, count), make([][]Source, count)
 	const worthACore = 10
-	return parallel.InShares(count, worthACore, func(first, end int) (err error) {
+	err := parallel.InShares(count, worthACore, func(first, end int) (err error) {
 		w := newWorkshop(m.format)
 		defer workshops.Put(w)
 		for i := first; i < end && err == nil; i++ {
@@ -141,6 +109,10 @@ func (m *maker) writeScripts(ctx context.Context, old chunk.Getter) error {
 		}
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return join(m.list()), nil
 }
 
 // list joins the items to the two halves of a body.
@@ -170,14 +142,8 @@ func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i i
 	}
 	author := writer{script: &w.draft, workshop: w, chunks: m.Chunks, places: &m.places, own: int32(i), lineage: m.items[i].Lineage}
 	m.scripts[i], m.sources[i], err = author.write(m.sources[i])
-	if err != nil || m.Edits == nil || len(m.sources[i]) == 0 {
-		return err
-	}
-	if p := w.planEdit(m.sources[i][w.chief()].Addr, data); m.editPlans != nil && !w.hasInBuffers(p.base.Data) {
-		p.anchors = slices.Clone(p.anchors)
-		m.editPlans[i] = p
-	} else {
-		m.Edits[i], err = p.edit(m.format, data)
+	if err == nil && m.Edits != nil && len(m.sources[i]) > 0 {
+		m.Edits[i], err = w.edit(m.sources[i][w.chief()].Addr, data)
 	}
 	return err
 }

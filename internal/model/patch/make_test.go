@@ -1,8 +1,6 @@
 package patch
 
 import (
-	"context"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -34,8 +32,8 @@ func TestAWrongBitInAPatchIsFoundBeforeItIsSent(t *testing.T) {
 	graph := chunktest.NewGraph(1)
 	items := itemsOf(t, graph, graph.Amend(graph.Tree(chunktest.Shape{Depth: 3, Fanout: 6, LeafSize: 300}).Root))
 	m := maker{format: chunktest.Format{}, items: items, Result: Result{Edits: make([]chunk.Edit, len(items))}}
-	require.NoError(t, m.writeScripts(t.Context(), graph))
-	patch := join(m.list())
+	patch, err := m.make(t.Context(), graph)
+	require.NoError(t, err)
 	require.NoError(t, m.check(patch))
 	require.NotZero(t, items[len(items)-1].Sources[0].Parent)
 	for bit := -1; bit < 8*len(patch); bit++ {
@@ -59,35 +57,4 @@ func TestAChunkNeedsNoSourceFromWhichItTakesNothing(t *testing.T) {
 	got, err := Apply(t.Context(), chunktest.Format{}, chunktest.NewGraph(2), patch, &Budget{})
 	require.NoError(t, err)
 	require.Equal(t, []chunk.Chunk{unrelated}, got.Chunks)
-}
-
-// halfFilling reads every other chunk into the reader's buffer, as a store does with those that no cache has.
-type halfFilling struct{ chunk.Getter }
-
-func (h halfFilling) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
-	data, err := h.Get(ctx, addr)
-	if addr[0]%2 == 0 {
-		data = append(buf[:0], data...)
-	}
-	return data, err
-}
-
-func TestEditsThatArePutOffAreThoseThatAReceiverMakes(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16)) // so that some are idle
-	graph, format := chunktest.NewGraph(1), chunktest.Format{}
-	var items []Item
-	for range 100 {
-		for _, it := range itemsOf(t, graph, graph.Amend(graph.Tree(chunktest.Shape{Depth: 2, Fanout: 3, LeafSize: 300}).Root)) {
-			for i, source := range it.Sources {
-				it.Sources[i] = Source{Chunk: chunk.Chunk{Addr: source.Addr}}
-			}
-			items = append(items, it)
-		}
-	}
-	patch, made, err := MakeAndCheck(t.Context(), format, halfFilling{graph}, items)
-	require.NoError(t, err)
-	got, err := Apply(t.Context(), format, graph, patch, &Budget{})
-	require.NoError(t, err)
-	require.Equal(t, got.Edits, made.Edits)
-	require.True(t, slices.ContainsFunc(made.Edits, func(e chunk.Edit) bool { return e.Delta != nil }))
 }
