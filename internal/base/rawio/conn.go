@@ -10,10 +10,7 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"time"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // small is the most that is moved in one raw call, during which the thread cannot be preempted.
@@ -89,25 +86,4 @@ func (t *transfer) result(op string, waited error) error {
 		return waited
 	}
 	return &net.OpError{Op: op, Net: "tcp", Err: os.NewSyscallError(op, t.errno)}
-}
-
-// Linger keeps its processor until c has something to read, or for at most d. So a request that comes soon wakes no
-// thread, and finds the core's caches warm. It returns at once unless c is from Wrap.
-func Linger(c net.Conn, d time.Duration) {
-	own, isOwn := c.(*conn)
-	if !isOwn {
-		return
-	}
-	_ = own.raw.Control(func(fd uintptr) { // the read that follows meets any error
-		wanted := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN} //nolint:gosec // a descriptor
-		for began := time.Now(); time.Since(began) < d; {
-			var noWait unix.Timespec
-			ready, _, _ := unix.RawSyscall6(unix.SYS_PPOLL,
-				uintptr(unsafe.Pointer(&wanted)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
-			if ready != 0 {
-				return
-			}
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the kernel may have woken a local client on this core
-		}
-	})
 }

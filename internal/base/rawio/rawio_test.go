@@ -2,12 +2,10 @@ package rawio_test
 
 import (
 	"errors"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
@@ -46,27 +44,4 @@ func TestReadCachedGivesAllOrSaysNo(t *testing.T) {
 		t.Skip("this filesystem cannot read without waiting")
 	}
 	require.Equal(t, "3456", string(p))
-}
-
-func TestLingeringEndsWithInputOrTimeAndTakesNothing(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer client.Close()
-	accepted, err := listener.Accept()
-	require.NoError(t, err)
-	server := rawio.Wrap(accepted)
-	defer server.Close()
-
-	rawio.Linger(server, time.Millisecond)
-	_, err = client.Write([]byte("next"))
-	require.NoError(t, err)
-	rawio.Linger(server, time.Hour)
-	require.NoError(t, client.Close())
-	got, err := io.ReadAll(server)
-	require.NoError(t, err)
-	require.Equal(t, "next", string(got))
-	rawio.Linger(server, time.Hour)
 }

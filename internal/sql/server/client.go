@@ -101,7 +101,6 @@ func (c *client) serve() {
 			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "the node is stopping")
 		default:
 			err = c.obey(wire.NewParser(packet))
-			c.socket.expectsMore.Store(err == nil && len(packet) >= longStatement && c.session.InTransaction())
 		}
 		if err != nil {
 			c.server.failed.Add(1)

@@ -7,8 +7,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/base/memory"
-	"github.com/relaychain/relaychain/internal/base/rawio"
-	"github.com/relaychain/relaychain/internal/base/turns"
 )
 
 // socket is a client's connection beneath TLS, with what other goroutines need to know of it.
@@ -19,8 +17,6 @@ type socket struct {
 	// pace is what holds the connection's large values and commands.
 	pace     memory.Client
 	counters counters
-	// expectsMore makes the next read linger. Only the connection's goroutine sets it, between commands.
-	expectsMore atomic.Bool
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -29,17 +25,7 @@ func newSocket(conn net.Conn) *socket {
 	return s
 }
 
-// A client that sends a big edit in long statements mostly has the next one ready. Within lingerFor, one that is near has
-// had the answer and sent it. journal/foregone-rows.md has the measurements.
-const (
-	longStatement = 4 << 10
-	lingerFor     = 400 * time.Microsecond
-)
-
 func (s *socket) Read(p []byte) (int, error) {
-	if s.expectsMore.Swap(false) && turns.HasSpareProcessors() {
-		rawio.Linger(s.Conn, lingerFor)
-	}
 	n, err := s.Conn.Read(p)
 	s.counters.add(bytesReceived, n)
 	return n, err
