@@ -1,6 +1,9 @@
 package chunk
 
-import "runtime"
+import (
+	"runtime"
+	"unsafe"
+)
 
 // Touch reads a byte of each line of a chunk that is about to be used in full. The CPU fetches those lines together,
 // where a search or a parser would wait for one after another.
@@ -11,4 +14,10 @@ func Touch(data []byte) {
 		sum += data[i]
 	}
 	runtime.KeepAlive(sum)
+}
+
+// TouchList is Touch for the memory of any list, without what its items point to.
+func TouchList[T any](list []T) {
+	var item T
+	Touch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(item)))) //nolint:gosec // only read
 }

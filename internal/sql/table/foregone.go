@@ -83,6 +83,9 @@ func (r *sketcher) foretell(part *sketchedPart, d *sketch, after *rowForms) (row
 	} else {
 		part.scripts[0].Add(tree.Edit{Key: before.encoded.Key, Delete: true})
 	}
+	if r.isOriginal(d) {
+		part.firsts.add(before.encoded, after.encoded)
+	}
 	return foregoneRow{isKnown: true, step: part.scripts[0].EndStep(), sighting: d.sighting, isFirst: r.isOriginal(d)}
 }
 
@@ -101,7 +104,7 @@ func (f *rowForms) entry(position int) tuple.Tuple {
 	return f.entries[position]
 }
 
-// foregoneWrite is a foregoneRow that the statement has found to hold.
+// foregoneWrite is a foregoneRow with its edits.
 type foregoneWrite struct {
 	*foregoneRow
 	scripts       []edits.Script
@@ -117,19 +120,21 @@ func (e *editor) confirm(ctx *sql.Context, part *sketchedPart, i int) (write for
 	if err := e.open(ctx); err != nil {
 		return write, false, err
 	}
-	edit := part.scripts[0].First(row.step)
-	stored, err := e.writer.rows.FindAgain(ctx, row.sighting, edit.Key)
-	if err != nil || !sameRow(stored, row.sighting.Row) {
-		return write, false, err
-	}
-	write = foregoneWrite{foregoneRow: row, scripts: part.scripts}
-	if stored.Exists() {
+	write = part.write(i)
+	stored, err := e.writer.rows.FindAgain(ctx, row.sighting, keyOfChange(write.before, write.after))
+	return write, err == nil && sameRow(stored, row.sighting.Row), err
+}
+
+func (p *sketchedPart) write(i int) foregoneWrite {
+	write := foregoneWrite{foregoneRow: &p.foregone[i], scripts: p.scripts}
+	edit := p.scripts[0].First(write.step)
+	if stored := write.sighting.Row; stored.Exists() {
 		write.before = layout.Row{Key: edit.Key, Value: stored.Value} // the stored key is in another core's cache
 	}
 	if !edit.Delete {
 		write.after = layout.Row{Key: edit.Key, Value: edit.Value}
 	}
-	return write, true, nil
+	return write
 }
 
 // carryOut is replace for a foregone write.
@@ -157,21 +162,66 @@ func (w *writer) carryOut(ctx *sql.Context, write *foregoneWrite) (err error) {
 // addForegone is read and add, for a foregone write.
 func (in *insertion) addForegone(ctx *sql.Context, write *foregoneWrite) error {
 	e, l := in.editor, in.coder.layout
-	in.coder.rowNumber++
 	if l.AutoIncrement >= 0 {
 		if err := in.noteGiven(ctx, write.given); err != nil {
 			return err
 		}
 		in.lastKey, _ = keyOf(write.kept)
 	}
-	in.wrote = true
-	in.result.RowsAffected++
-	if write.before.Exists() {
-		in.result.RowsAffected++
+	if !write.before.Exists() {
+		in.countForegone(1, 0)
+	} else {
+		in.countForegone(1, 1)
 		// The read is not exposed, since the edit clashes with any change of the row, and so does its undoing.
 		if root := e.table.root; root.readMode() >= WritersReads {
 			root.protection.readRow(e.table.name, l.Primary, write.before.Key)
 		}
 	}
 	return e.writer.carryOut(ctx, write)
+}
+
+// countForegone takes some rows, of which so many take the place of a stored one.
+func (in *insertion) countForegone(rows, stored int) {
+	in.coder.rowNumber += int64(rows)
+	in.result.RowsAffected += uint64(rows + stored) //nolint:gosec // a count of rows
+	in.wrote = true
+}
+
+// firstWrites counts the foregone rows of a part that the transaction has not written before.
+type firstWrites struct {
+	// Of these rows, stored are there before, and left afterwards.
+	rows, stored, left int
+}
+
+func (f *firstWrites) add(before, after layout.Row) {
+	if f.rows++; before.Exists() {
+		f.stored++
+	}
+	if after.Exists() {
+		f.left++
+	}
+}
+
+// carryOutAll confirms and carries out all of a part's rows without a look at each, or else reports false and does nothing.
+// It is for rising keys, of which only the last tells the transaction's protection anything.
+func (g *sketching) carryOutAll(e *editor, part *sketchedPart, rows int) (done bool, _ error) {
+	if part.firsts.rows < rows || g.layout.AutoIncrement >= 0 || !e.table.root.notesOnlyHighestWrite() {
+		return false, nil
+	}
+	if err := e.open(g.ctx); err != nil || !e.writer.rows.IsClearOf(&part.scripts[0], &g.rows) {
+		return false, err
+	}
+	w, last := e.writer, part.write(rows-1)
+	if _, err := w.protector.noteWrite(g.ctx, w, last.before, last.after); err != nil {
+		return false, err
+	}
+	count := w.table.count + uint64(part.firsts.left) - uint64(part.firsts.stored) //nolint:gosec // counts of rows
+	w.count(last.before, last.after)
+	w.table.count = count
+	for i, ix := range w.indexes {
+		if err := ix.FollowAll(g.ctx, &part.scripts[1+i]); err != nil {
+			return false, err
+		}
+	}
+	return true, w.rows.FollowAll(g.ctx, &part.scripts[0])
 }

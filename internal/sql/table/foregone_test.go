@@ -46,8 +46,8 @@ func (s *session) byRecipe(query string) string {
 // longWrite has runs of keys, which may overlap, and values of which some are the stored ones.
 func longWrite(random *rand.Rand, isUnique bool) string {
 	var ids, rows []string
-	for range 2 + random.IntN(4) {
-		for id, end := 1+random.IntN(900), len(ids)+20+random.IntN(20); len(ids) < end; id++ {
+	for range 1 + random.IntN(4) {
+		for id, end := 1+random.IntN(1500), len(ids)+32+random.IntN(100); len(ids) < end; id++ {
 			unique := fmt.Sprint(id)
 			if isUnique && random.IntN(30) == 0 {
 				unique = []string{"NULL", fmt.Sprint(-id)}[random.IntN(2)]
@@ -62,14 +62,14 @@ func longWrite(random *rand.Rand, isUnique bool) string {
 		"INSERT" + list + " ON DUPLICATE KEY UPDATE v = v + 1, g = VALUES(g)",
 		"INSERT" + list + " ON DUPLICATE KEY UPDATE v = VALUES(v), u = VALUES(u)",
 		"UPDATE t SET v = v + 1" + among, "UPDATE t SET v = v - 1" + among, "UPDATE t SET v = 3" + among,
-		"UPDATE t SET v = v + 1, id = IF(id % 50 = 0, id + 1000, id)" + among,
+		"UPDATE t SET v = v + 1, id = IF(id % 50 = 0, id + 2000, id)" + among,
 		"DELETE FROM t" + among, "DELETE FROM t" + among,
 	}
 	return choices[random.IntN(len(choices))]
 }
 
 func TestForegoneRowsAreWrittenAndProtectedAsOthersAre(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(48) {
 		random, isUnique := rand.New(rand.NewPCG(seed, 0)), seed%3 == 0
 		definition := fmt.Sprintf("CREATE TABLE t (id INT %s PRIMARY KEY, v INT, u INT %s, g POINT NOT NULL SRID 0, "+
 			"KEY (v), SPATIAL KEY (g))", []string{"", "AUTO_INCREMENT"}[seed%2], map[bool]string{true: "UNIQUE"}[isUnique])
@@ -79,7 +79,7 @@ func TestForegoneRowsAreWrittenAndProtectedAsOthersAre(t *testing.T) {
 		for i := range both {
 			f := newFixture(t)
 			base := f.commit(chunk.Addr{}, definition, "INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL "+
-				"SELECT i + 1 FROM n WHERE i < 500) SELECT i, i % 8, i, POINT(0, 1) FROM n")
+				"SELECT i + 1 FROM n WHERE i < 900) SELECT i, i % 8, i, POINT(0, 1) FROM n")
 			f.store.ReadMode, f.store.MayUndo, f.store.EditMemory = &mode, &mayUndo, memory
 			both[i] = f.open(base)
 		}
@@ -102,6 +102,7 @@ func TestForegoneRowsAreWrittenAndProtectedAsOthersAre(t *testing.T) {
 			require.Equal(t, serial.HoldsLocks(), sketched.HoldsLocks(), about)
 			require.Equal(t, serial.protection.marks.written, sketched.protection.marks.written, about)
 		}
+		require.Equal(t, serial.changed["t"].count, sketched.changed["t"].count, "seed %d", seed)
 		require.Equal(t, serial.flush(), sketched.flush(), "seed %d", seed)
 		builders.Stop()
 	}

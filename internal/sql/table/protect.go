@@ -249,6 +249,14 @@ func (r *Root) noteWrite(ctx context.Context, w *writer, before, after layout.Ro
 	return !first && (before.Exists() || written.removed), nil
 }
 
+// notesOnlyHighestWrite reports that noteWrite keeps no more of some changes of one kind than of that with the highest key,
+// and that none of them needs its read protected.
+func (r *Root) notesOnlyHighestWrite() bool {
+	p, mayUndo := &r.protection, r.store.MayUndo
+	return len(p.marks.written) > maxMarkedWrites && p.lastRead.index == nil && r.readMode() <= WritersReads &&
+		(mayUndo == nil || !*mayUndo)
+}
+
 // protectWrite locks a row that a change leaves as the transaction found it. Any other shows in the transaction's
 // edits, where a replay finds it. Both rows have the same key, and one may be the zero Row.
 func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout.Row) error {

@@ -124,12 +124,12 @@ func (r *recipeRun) on(ctx *sql.Context, s *statement, t *Table) error {
 	e.expected = len(r.sought.spans)
 	found := func(visit func(sql.Row) error) error { return drain(ctx, r.sought, visit) }
 	if sketching := r.newSketching(ctx, t, c, len(r.sought.spans), r.assignments); sketching != nil {
-		count := func() { s.result.RowsAffected++ }
+		count := func(rows int) { s.result.RowsAffected += uint64(rows) } //nolint:gosec // a count of rows
 		if len(r.assignments) > 0 {
-			count = func() {
-				s.updates.Matched++
-				s.updates.Updated++
-				c.rowNumber++
+			count = func(rows int) {
+				s.updates.Matched += rows
+				s.updates.Updated += rows
+				c.rowNumber += int64(rows)
 			}
 		}
 		found = sketching.found(r.sought, r.search.unread, e, count)

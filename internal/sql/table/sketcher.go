@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/literals"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -181,6 +182,17 @@ func (r *sketcher) sketchFound(t *updateTarget, unread []int, part *sketchedPart
 	return r.foretell(part, d, &d.revised)
 }
 
+func (r *sketcher) newPart() *sketchedPart {
+	part := new(sketchedPart)
+	if r.foretells {
+		part.scripts = append(make([]edits.Script, 0, 1+len(r.layout.Indexes)), edits.NewScript(r.layout.Primary, literals.PartSize))
+		for _, index := range r.layout.Indexes {
+			part.scripts = append(part.scripts, edits.NewScript(index, literals.PartSize))
+		}
+	}
+	return part
+}
+
 // begin returns the empty sketch of the next row.
 func (r *sketcher) begin() *sketch {
 	r.sketch = sketch{}
@@ -192,7 +204,10 @@ func (r *sketcher) end(part *sketchedPart, i int, row *foregoneRow) {
 	if row.isKnown {
 		part.foregone[i] = *row
 	} else {
-		part.sketches[i], part.hasSketches = r.sketch, true
+		if part.sketches == nil {
+			part.sketches = new([literals.PartSize]sketch)
+		}
+		part.sketches[i] = r.sketch
 	}
 	r.bytes.end(!row.isKnown)
 	r.values.end(!row.isKnown)

@@ -24,7 +24,7 @@ const (
 )
 
 // sketching hands the rows of a long statement to sketchers in parts, and gives it their sketches in order.
-// Nothing in it changes while they work.
+// Only idle changes while they work.
 type sketching struct {
 	ctx     *sql.Context
 	session statementSession
@@ -39,40 +39,31 @@ type sketching struct {
 	foretells, treeIsOriginal bool
 	// pattern is only ever copied.
 	pattern formulas
-	idle    chan *sketcher
+
+	// idle is a stack, so that a goroutine mostly gets the sketcher back whose memory its core has.
+	mu   sync.Mutex
+	idle []*sketcher
 }
 
-// sketchedPart is the work on some consecutive rows.
+// sketchedPart is the work on some consecutive rows. It is never used again, since a write to its memory would have to
+// take that from another core.
 type sketchedPart struct {
-	// A row that is foregone has no sketch. hasSketches is set if some row has.
-	foregone    [literals.PartSize]foregoneRow
-	sketches    [literals.PartSize]sketch
-	hasSketches bool
+	firsts firstWrites
+	// A row that is foregone has no sketch. sketches is nil if all are.
+	foregone [literals.PartSize]foregoneRow
+	sketches *[literals.PartSize]sketch
 	// scripts has the edits of the foregone rows, by the position of their index.
 	scripts []edits.Script
 	// rest are the last rows of an INSERT's part, whose values the statement must read for itself.
 	rest literals.List
 }
 
-var sketchedParts = sync.Pool{New: func() any { return new(sketchedPart) }}
-
-func newSketchedPart(l *layout.Layout) *sketchedPart {
-	part, indexes := sketchedParts.Get().(*sketchedPart), 1+len(l.Indexes)
-	part.scripts = slices.Grow(part.scripts[:0], indexes)[:indexes]
-	part.scripts[0].Begin(l.Primary)
-	for i, index := range l.Indexes {
-		part.scripts[1+i].Begin(index)
+// fetch asks for the memory that the statement will read all at once, so that the waits for it overlap.
+func (p *sketchedPart) fetch() {
+	chunk.TouchList(p.foregone[:])
+	for i := range p.scripts {
+		p.scripts[i].Touch()
 	}
-	return part
-}
-
-// release leaves alone what it can, since a write to this memory takes it from the sketcher's core.
-func (p *sketchedPart) release() {
-	if clear(p.foregone[:]); p.hasSketches {
-		clear(p.sketches[:])
-	}
-	p.hasSketches, p.rest = false, literals.List{}
-	sketchedParts.Put(p)
 }
 
 // newSketching returns nil if a statement of so many rows does better without.
@@ -98,7 +89,7 @@ func (r *recipeRun) newSketching(ctx *sql.Context, t *Table, c *coder, count int
 	}
 	return &sketching{
 		ctx: ctx, session: session, write: r.write, catalog: r.functions.Catalog, name: t.name, layout: l,
-		storage: new(t.root.storage), rows: table.maps[0], pattern: pattern, idle: make(chan *sketcher, parallel.BulkWays()),
+		storage: new(t.root.storage), rows: table.maps[0], pattern: pattern,
 		foretells: t.root.mayBeForegone(ctx, t.name, l), treeIsOriginal: t.root.hasOriginalTree(ctx, t.name, table),
 	}
 }
@@ -120,11 +111,14 @@ func (r *recipeRun) formulas(ctx *sql.Context, c *coder, assignments []assignmen
 }
 
 func (g *sketching) takeSketcher() (_ *sketcher, err error) {
-	select {
-	case r := <-g.idle:
+	g.mu.Lock()
+	if last := len(g.idle) - 1; last >= 0 {
+		r := g.idle[last]
+		g.idle = g.idle[:last]
+		g.mu.Unlock()
 		return r, nil
-	default:
 	}
+	g.mu.Unlock()
 	r := &sketcher{
 		sketching: g, ctx: new(*g.ctx), session: quietSession{statementSession: g.session},
 		coder: newCoder(g.layout, g.name, noBlobs{}),
@@ -150,24 +144,21 @@ func (g *sketching) each(
 			if err != nil || turns.Step(r.ctx) != nil {
 				return
 			}
-			part := newSketchedPart(g.layout)
+			part := r.newPart()
 			first, end := bounds(i)
 			prepare(r, first, end, part)
 			parts[i] = part
-			select {
-			case g.idle <- r:
-			default:
-			}
+			g.mu.Lock()
+			g.idle = append(g.idle, r)
+			g.mu.Unlock()
 		}, func(i int) error {
 			if err := turns.Step(g.ctx); err != nil {
 				return err
 			}
 			first, end := bounds(i)
-			err := finish(first, end, parts[i])
-			if parts[i] != nil {
-				parts[i].release()
-			}
-			return err
+			part := parts[i]
+			parts[i] = nil
+			return finish(first, end, part)
 		})
 		if err != nil {
 			return err
@@ -185,6 +176,11 @@ func (g *sketching) insert(r *recipeRun, in *insertion) error {
 		if part == nil {
 			return r.insertList(g.ctx, in, g.write.Part(first))
 		}
+		if done, err := g.carryOutAll(in.editor, part, end-first); done || err != nil {
+			in.countForegone(part.firsts.rows, part.firsts.stored)
+			return err
+		}
+		part.fetch()
 		for i := range end - first - part.rest.Count {
 			write, holds, err := in.editor.confirm(g.ctx, part, i)
 			switch {
@@ -206,7 +202,7 @@ func (g *sketching) insert(r *recipeRun, in *insertion) error {
 
 // found visits the rows that a read of whole keys would give, and has an editor follow the sketch of each. It does not
 // visit those that are foregone, but writes them, and calls count.
-func (g *sketching) found(sought *Rows, unread []int, e *editor, count func()) foundRows {
+func (g *sketching) found(sought *Rows, unread []int, e *editor, count func(rows int)) foundRows {
 	among := func(first, end int) *Rows {
 		some := *sought
 		some.spans = sought.spans[first:end]
@@ -219,19 +215,26 @@ func (g *sketching) found(sought *Rows, unread []int, e *editor, count func()) f
 			if part == nil {
 				return drain(g.ctx, among(first, end), visit)
 			}
+			if done, err := g.carryOutAll(e, part, end-first); done || err != nil {
+				count(end - first)
+				return err
+			}
+			part.fetch()
 			defer e.follow(nil)
 			for i := range end - first {
 				write, holds, err := e.confirm(g.ctx, part, i)
-				switch d := &part.sketches[i]; {
+				var d *sketch
+				if !part.foregone[i].isKnown {
+					d = &part.sketches[i]
+				}
+				switch e.follow(d); {
 				case err != nil:
 				case holds:
-					count()
+					count(1)
 					err = e.writer.carryOut(g.ctx, &write)
-				case d.stored.values != nil:
-					e.follow(d)
+				case d != nil && d.stored.values != nil:
 					err = visit(d.stored.values)
 				default:
-					e.follow(d)
 					err = drain(g.ctx, among(first+i, first+i+1), visit)
 				}
 				if err != nil {

@@ -59,12 +59,18 @@ func (b *batch) add(sortKey []byte, edit tree.Edit) {
 
 // addLast is add for an edit that is known to sort after the others.
 func (b *batch) addLast(sortKey []byte, edit tree.Edit) {
-	b.data = withRoom(b.data, len(sortKey)+len(edit.Key)+len(edit.Value))
+	at := len(b.data)
+	b.data = append(withRoom(b.data, len(sortKey)+len(edit.Key)+len(edit.Value)), sortKey...)
+	b.endEntry(at, edit)
+}
+
+// endEntry completes an edit whose sort key is the end of the data, from at on.
+func (b *batch) endEntry(at int, edit tree.Edit) {
 	b.entries = append(withRoom(b.entries, 1), entry{
-		at: uint32(len(b.data)), sortSize: uint32(len(sortKey)),
+		at: uint32(at), sortSize: uint32(len(b.data) - at),
 		keySize: uint16(len(edit.Key)), valueSize: uint16(len(edit.Value)), deleted: edit.Delete,
 	})
-	b.data = append(append(append(b.data, sortKey...), edit.Key...), edit.Value...)
+	b.data = append(append(b.data, edit.Key...), edit.Value...)
 }
 
 // withRoom doubles a list that lacks room for more items. It copies in pieces, since a copy cannot be preempted:

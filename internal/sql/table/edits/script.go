@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -14,30 +15,33 @@ type Script struct {
 	index *layout.Index
 	edits batch
 	// ends has the lengths of edits after each step.
-	ends    []stepEnd
-	sortKey []byte
+	ends []stepEnd
 }
 
 type stepEnd struct{ entries, data int32 }
 
-// lends reports whether a Writer keeps the memory of a Script, in place of a copy. It does if it never searches its edits.
+// lends reports whether a Writer keeps the memory of single steps, in place of a copy. It does if it never searches them.
 func lends(index *layout.Index) bool { return !index.Primary && !index.Unique }
 
-// Begin empties the Script, for the edits of an index.
-func (s *Script) Begin(index *layout.Index) {
-	last := s.edits
-	if s.index != nil && lends(s.index) || lends(index) { // the last part's size is the best guess
-		s.edits = batch{data: make([]byte, 0, len(last.data)*9/8), entries: make([]entry, 0, len(last.entries))}
-	} else {
-		s.edits = batch{data: last.data[:0], entries: last.entries[:0]}
-	}
-	s.index, s.ends = index, append(s.ends[:0], stepEnd{})
+// NewScript returns one that expects so many steps.
+func NewScript(index *layout.Index, steps int) Script {
+	return Script{index: index, ends: make([]stepEnd, 1, 1+steps)}
 }
 
 // Add copies an edit into the present step. It must not put a key that may have a rival or a twin.
 func (s *Script) Add(edit tree.Edit) {
-	s.sortKey = s.index.Order.AppendSortKey(s.sortKey[:0], edit.Key)
-	s.edits.addLast(s.sortKey, edit)
+	if s.edits.entries == nil { // the steps to come are taken to be like this one, in which a put may follow a delete
+		count := cap(s.ends) - len(s.ends)
+		if edit.Delete && !s.index.Primary {
+			count *= 2
+		}
+		const slack = 8
+		s.edits = batch{data: make([]byte, 0, count*(2*len(edit.Key)+len(edit.Value)+slack)), entries: make([]entry, 0, count)}
+	}
+	at := len(s.edits.data)
+	s.edits.data = s.index.Order.AppendSortKey(s.edits.data, edit.Key)
+	s.edits.unsorted = !s.edits.endsBefore(s.edits.data[at:])
+	s.edits.endEntry(at, edit)
 }
 
 // EndStep returns the number of the step that it ends.
@@ -46,9 +50,18 @@ func (s *Script) EndStep() int {
 	return len(s.ends) - 2
 }
 
-// First gives the first edit of a step, which must have one. It is valid until the next Begin.
+// First gives the first edit of a step, which must have one.
 func (s *Script) First(step int) tree.Edit {
 	return s.edits.edit(s.edits.entries[s.ends[step].entries])
+}
+
+// Touch brings all that Follow reads into this core's cache.
+func (s *Script) Touch() {
+	chunk.TouchList(s.ends)
+	if !lends(s.index) {
+		chunk.TouchList(s.edits.entries)
+		chunk.Touch(s.edits.data)
+	}
 }
 
 // Follow makes the edits of a step. Nothing may be added to the Script any more.
@@ -66,7 +79,30 @@ func (w *Writer) Follow(ctx context.Context, s *Script, step int) error {
 	} else {
 		w.loans = append(w.loans, own)
 	}
-	if w.loanBytes += int(end.data-start.data) + len(own.entries)*entrySize; w.recent.size()+w.loanBytes < w.room {
+	return w.countLoan(ctx, int(end.data-start.data)+len(own.entries)*entrySize)
+}
+
+// IsClearOf reports that the Writer's entries, at all keys of a Script with some edits, are still those of a Map. It can
+// tell only if those keys rise, and follow all that it has edited.
+func (w *Writer) IsClearOf(s *Script, sighted *Map) bool {
+	own := &w.recent.batch
+	if len(w.loans) > 0 {
+		own = &w.loans[len(w.loans)-1]
+	}
+	return !s.edits.unsorted && w.moving == nil && sighted.isSameAs(&w.base) && own.endsBefore(s.edits.sortKey(s.edits.entries[0]))
+}
+
+// FollowAll is Follow for all steps. A Writer of a primary index must be clear of them.
+func (w *Writer) FollowAll(ctx context.Context, s *Script) error {
+	if len(s.edits.entries) == 0 {
+		return nil
+	}
+	w.loans = append(w.loans, s.edits)
+	return w.countLoan(ctx, s.edits.size())
+}
+
+func (w *Writer) countLoan(ctx context.Context, size int) error {
+	if w.loanBytes += size; w.recent.size()+w.loanBytes < w.room {
 		return nil
 	}
 	return w.copyLoans(ctx)

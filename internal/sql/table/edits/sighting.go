@@ -52,8 +52,13 @@ func (m *Map) hasEmptyTree() bool {
 
 // answers reports whether a search of m for key would find the sighted row.
 func (s *Sighting) answers(m *Map, key tuple.Tuple) bool {
-	return s.in != nil && (s.in.root == m.root || s.in.hasEmptyTree() && m.hasEmptyTree()) && bytes.Equal(s.key, key) &&
-		slices.Equal(s.in.runs, m.runs) && slices.Equal(s.in.spilled, m.spilled)
+	return s.in != nil && bytes.Equal(s.key, key) && s.in.isSameAs(m)
+}
+
+// isSameAs goes by the memory, and is for primary indexes, whose roots are at hand.
+func (m *Map) isSameAs(other *Map) bool {
+	return (m.root == other.root || m.hasEmptyTree() && other.hasEmptyTree()) &&
+		slices.Equal(m.runs, other.runs) && slices.Equal(m.spilled, other.spilled)
 }
 
 // Foresee spares the next searches for a key their work. The Writer's own edits still come first.

@@ -265,6 +265,9 @@ func (w *Writer) sortRecent() {
 
 // readyToSearch does what makes this search and later ones shorter.
 func (w *Writer) readyToSearch(ctx context.Context) error {
+	if err := w.copyLoans(ctx); err != nil {
+		return err
+	}
 	needsHighest := w.highest == nil && len(w.recent.entries) >= worthKnowingHighest && !w.index.HasLargeField
 	if hasMoved := len(w.moving) > 0; hasMoved || needsHighest {
 		if err := w.await(); err != nil {
