@@ -17,8 +17,6 @@ const (
 	// A hand that has not begun lateAfter its call has had to wait, for its core or for one of the runtime's processors.
 	lateAfter = 300 * time.Microsecond
 	restFor   = 100 * time.Millisecond
-	// standByFor is how long a hand that was summoned stays awake for its work.
-	standByFor = 300 * time.Microsecond
 )
 
 // crew is nil until UseCrew. Its order is random, so that the processes of a machine prefer different cores.
@@ -39,50 +37,16 @@ func UseCrew() {
 
 // Go is the go statement for work that someone waits for, and that should begin at once on another core.
 func Go(work func()) {
-	if h := hireHand(); h != nil {
-		h.give(work, time.Since(processStart))
-	} else {
-		go work()
-	}
-}
-
-// Summon wakes the helpers of a call of InOrder that is about to come, so that they wake while the caller is still busy.
-// It takes the caller one wake, and each helper up to standByFor of its core.
-func Summon() {
-	var summoned [maxPreparers]*hand
-	count := 0
-	for ; count < min(maxPreparers, BulkWays()/2); count++ {
-		if summoned[count] = hireHand(); summoned[count] == nil {
-			break
-		}
-	}
-	wakeAll(summoned[:count])
-}
-
-// wakeAll wakes the first of some hired hands, which wakes the others by halves.
-func wakeAll(hands []*hand) {
-	if len(hands) == 0 {
-		return
-	}
-	first, rest := hands[0], hands[1:]
-	first.give(func() {
-		wakeAll(rest[:len(rest)/2])
-		wakeAll(rest[len(rest)/2:])
-		first.standsBy = true
-	}, time.Since(processStart))
-}
-
-// hireHand returns nil if none is ready.
-func hireHand() *hand {
 	if hands := crew.Load(); hands != nil {
 		here, now := presentCore(), time.Since(processStart)
 		for i := range *hands {
 			if h := &(*hands)[i]; h.bed.core != here && h.hire(now) {
-				return h
+				h.give(work, now)
+				return
 			}
 		}
 	}
-	return nil
+	go work()
 }
 
 // ReadyWays is how many parts to cut work into, where each part adds work of its own. It is BulkWays while the cores are
@@ -107,7 +71,6 @@ type hand struct {
 	busy       atomic.Bool
 	restsUntil atomic.Int64
 	started    bool
-	standsBy   bool
 	work       func()
 	calledAt   time.Duration
 	bed        bed
@@ -132,14 +95,7 @@ func (h *hand) live() {
 	for {
 		h.work()
 		h.work = nil
-		var until time.Duration
-		if h.standsBy {
-			until, h.standsBy = time.Since(processStart)+standByFor, false
-		}
 		h.busy.Store(false)
-		for until > 0 && !h.bed.hasRung() && time.Since(processStart) < until {
-			pause()
-		}
 		h.bed.await()
 		if now := time.Since(processStart); now-h.calledAt > lateAfter {
 			h.restsUntil.Store(int64(now + restFor))

@@ -41,8 +41,6 @@ func presentCore() int {
 type bed struct {
 	core int
 	rung atomic.Uint32
-	// maySleep is set before the look at rung that decides it.
-	maySleep atomic.Bool
 	// These are here since sleep has next to no stack.
 	only, allowed unix.CPUSet
 }
@@ -51,20 +49,12 @@ type bed struct {
 const futexWait, futexWake = 128, 129
 
 func (b *bed) ring() {
-	if b.rung.Store(1); b.maySleep.Load() {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rung)), futexWake, 1, 0, 0, 0)
-	}
+	b.rung.Store(1)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rung)), futexWake, 1, 0, 0, 0)
 }
-
-func (b *bed) hasRung() bool { return b.rung.Load() != 0 }
-
-// pause lets any other thread have the core.
-func pause() { _, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_YIELD, 0, 0, 0, 0, 0, 0) }
 
 // await returns once for each ring.
 func (b *bed) await() {
-	b.maySleep.Store(true)
-	defer b.maySleep.Store(false)
 	for b.rung.Swap(0) == 0 {
 		b.only.Set(b.core)
 		b.allowed = affinity(mainThread)

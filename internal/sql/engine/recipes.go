@@ -7,8 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/literals"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -23,9 +21,6 @@ const (
 	// shapeOverhead is counted for each, so that there are at most 32.
 	shapeOverhead = 512
 )
-
-// worthSummoning is the length from which a statement takes as long to scan as its sketchers take to wake.
-const worthSummoning = 16 << 10
 
 // writeShapes are those that a session has run since it last set a system variable. The zero value has none.
 type writeShapes struct {
@@ -55,9 +50,6 @@ func (w *writeShapes) keep(write *literals.Write, shape writeShape) {
 func (s *Session) parseSample(text string, multi bool) (_ Statement, rest string, ok bool) {
 	mode := s.settings.mode
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
-	if len(text) >= worthSummoning && turns.HasSpareProcessors() {
-		parallel.Summon()
-	}
 	write := literals.Scan(text, mode.parser.AnsiQuotes, nil)
 	if write == nil || write.Length < len(text) && !multi || s.plansEveryWrite {
 		return Statement{}, "", false
