@@ -170,6 +170,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [the-origins-cpu](the-origins-cpu.md): huge pages for a growing heap, fewer parts under load, and why new machines mislead
 - [one-merge-at-a-time](one-merge-at-a-time.md): a first step against the cliff in lag at high rates
 - [sketches-on-idle-cores](sketches-on-idle-cores.md): the rows of a long write are worked out ahead, and what imports cost
+- [foregone-rows](foregone-rows.md): sketchers write the edits of plain rows, and where a big edit's time goes at the origin
 - [trees-and-patches-at-the-origin](trees-and-patches-at-the-origin.md): the roofline of the editor and the packer, and what each change gained
 - [merging-by-trees](merging-by-trees.md): merges that take whole subtrees, and patches from both parents
 - [the-serial-path-at-the-origin](the-serial-path-at-the-origin.md): what is left of a big changeset at its origin

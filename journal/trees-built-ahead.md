@@ -57,7 +57,7 @@ The same load, with b5d2d0a4 against b5e8c628, which adds this, lineages, the ca
 They are now the longest stage, and were not made quicker. In a loop on one core a new point takes 5 µs and an upsert 11. Of that, 22% is on the
 statement's own goroutine: taking the rows 13, sorting 7, and scanning the text 2. With eleven [sketchers](sketches-on-idle-cores.md) that would be 3.5 ms for 1,750 rows, where 13 are measured.
 No function has over a twentieth of the profile, apart from the allocator. I take the rest to be cold caches, sketches that cross between cores, and waking threads, and did not prove it.
-The design that would remove it has the sketchers write each index's batch, sorted, and the statement only check and append it.
+The design that would remove it has the sketchers write each index's batch, sorted, and the statement only check and append it. That was [built later](foregone-rows.md).
 
 ## Sending ahead
 
