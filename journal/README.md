@@ -168,6 +168,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [merging-a-moving-source](merging-a-moving-source.md): a merge takes its source as it read it
 - [a-short-turn-on-a-busy-trunk](a-short-turn-on-a-busy-trunk.md): big drafts catch up before their turn
 - [the-origins-cpu](the-origins-cpu.md): huge pages for a growing heap, fewer parts under load, and why new machines mislead
+- [what-stalled-the-trunk](what-stalled-the-trunk.md): merges of trees that differ in height, late checks, parts that were too small, and written nodes in the cache
 - [one-merge-at-a-time](one-merge-at-a-time.md): a first step against the cliff in lag at high rates
 - [sketches-on-idle-cores](sketches-on-idle-cores.md): the rows of a long write are worked out ahead, and what imports cost
 - [foregone-rows](foregone-rows.md): sketchers write the edits of plain rows, and where a big edit's time goes at the origin

@@ -47,5 +47,5 @@ drafts build on the queue's last commit, which need not have landed. If it fails
 - **The cores.** The origin took 26 ms of CPU for a changeset on that machine, and 13.5 without merges. With 6 ms on each other node, 32 cores end
   near 500 a second. A fifth of the origin's is `tree.Merge`, and a tenth the patch.
 - **A merge that does not fit a record.** In overload, merges grow until over 1 MiB of their chunks find no source in the patch. Such a link is shipped
-  after the one before has landed, and those behind it follow one by one. Nine of them took 2.2 s of a run at 700 a second, and none came at 350.
+  after the one before has landed, and those behind it follow one by one. Nine of them took 2.2 s of a run at 700 a second, and none came at 350. [The cause was found later](what-stalled-the-trunk.md).
 - **A link is packed after its turn,** and those behind it keep their order. That was 33 ms of their p99 at 350 a second.

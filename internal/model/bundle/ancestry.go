@@ -11,12 +11,13 @@ import (
 // A node that was made here comes with its lineage, and so need not be compared with anything. But a receiver is sure to
 // have only what the old target reaches, and the node may have been made from one of the same transaction, or from an
 // earlier head. So a lineage is used only once each node in it has been found among the children of the parent's
-// sources. journal/the-editor-keeps-its-edits.md has the measurements.
+// sources, or of other chunks that the walk has reached from an old target. journal/the-editor-keeps-its-edits.md and
+// journal/what-stalled-the-trunk.md have the measurements.
 
 // mostGenerations bounds the new nodes through which an entry is followed back to an old one.
 const mostGenerations = 6
 
-// ancestry has the children of one chunk's sources, which are all that its own children may be made from.
+// ancestry has the children of one chunk's sources, from which its own children are mostly made.
 type ancestry struct {
 	lineageOf func(chunk.Addr) *chunk.Lineage
 	parents   []patch.Source
