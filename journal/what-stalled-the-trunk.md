@@ -35,6 +35,9 @@ counts only if it is found under the parent's sources. A table of a million rows
 
 A node's new children are now found by their addresses, where they were found by the node's own lineage. That is less code, and serves roots and replayed nodes too.
 
+In longer runs, of 4,400 changesets, one edit still named 12,378 chunks, and a merge 1,780. In the merge a high node had joined its neighbour, and lacked that as a source, so neighbours are searched too.
+One run then gave at most 215 and 678. No test makes that case by itself.
+
 It costs 20 bytes for each source under a root that has just split, since that root is no source of the patch. `TestAMergeOfTreesOfDifferentHeightsSendsNoRowAgain` gives 2.5 to 4.3 kB, where it gave 19.7.
 Pairing by level would need no such search, but a table's root lies inside the table's chunk, and the packer cannot open it.
 
@@ -76,5 +79,5 @@ Neither was committed, as each was one line.
 and stored as a delta, for 60 to 70 µs in all. The profile is flat, and its largest entries are waits for memory.
 
 - A transaction whose edits of over 1 MiB are already in trees still holds its turn through a round. That is one changeset in 2,600.
-- One edit in some 20,000 still named too many old chunks, before the last change to the packer. Its cause was not found.
+- Single inner nodes still lack a source, about one in fifty commits. Each then names up to 150 old chunks.
 - A link is still packed after its turn, for up to 80 ms, and those behind it wait.

@@ -86,15 +86,22 @@ func (a *ancestry) improve(ctx context.Context, c Commit, parent, paired *item, 
 
 // widen is for a node under a root that is higher or lower than one that it was made from. Pairing goes by depth,
 // and so has given the node or its parent sources of the wrong level. The right ones are then the children of the node's,
-// or of those above its parent's. It reports whether there is more to search.
+// or of those above its parent's. A parent that has taken in its neighbour may also lack that as a source. It reports
+// whether there is more to search.
 func (a *ancestry) widen(ctx context.Context, c Commit, parent, paired *item, level uint8) (bool, error) {
 	more, before := slices.Clone(paired.Sources), len(a.parents)
 	for _, s := range parent.Sources {
-		more = append(more, patch.Source{Chunk: chunk.Chunk{Addr: s.Parent}, IsMerged: s.IsMerged})
+		around, err := c.around(ctx, s)
+		if err != nil {
+			return false, err
+		}
+		for _, addr := range around {
+			more = append(more, patch.Source{Chunk: chunk.Chunk{Addr: addr}, IsMerged: s.IsMerged})
+		}
 	}
 	for _, s := range more {
 		isListed := slices.ContainsFunc(a.parents, func(p patch.Source) bool { return p.Addr.Equal(&s.Addr) })
-		if isListed || s.Addr.IsZero() || len(a.parents) >= mostParents {
+		if isListed || len(a.parents) >= mostParents {
 			continue
 		}
 		var err error
@@ -107,6 +114,22 @@ func (a *ancestry) widen(ctx context.Context, c Commit, parent, paired *item, le
 		}
 	}
 	return len(a.parents) > before, nil
+}
+
+// around returns the chunk above a source, and the source's neighbours in that.
+func (c Commit) around(ctx context.Context, s patch.Source) ([]chunk.Addr, error) {
+	if s.Parent.IsZero() {
+		return nil, nil
+	}
+	above, err := c.Old.Get(ctx, s.Parent)
+	if chunk.IsMissing(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	row, err := c.Format.Children(nil, above)
+	end := min(int(s.Place)+2, len(row))
+	return append(row[min(max(int(s.Place)-1, 0), end):end], s.Parent), err
 }
 
 // appendNew appends an item for each child of parent that its sources lack. It reports false if the lineages do not tell
