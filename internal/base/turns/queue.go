@@ -16,15 +16,10 @@ const longPerProcessor = 128
 // that ran on another, and went to sleep.
 var waiting = queue{lanes: map[laneKey]*lane{}, bells: []bell{openBell(), openBell()}}
 
-// cost is how much of a processor a waiter is expected to take.
-type cost int
-
-// Most tasks end, or block, early in their first turn.
-const firstTurn, wholeTurn cost = 1, 3
-
 type waiter struct {
 	turn chan struct{}
-	cost cost
+	// cost is how long it is expected to keep a processor.
+	cost time.Duration
 }
 
 type laneKey struct {
@@ -47,6 +42,10 @@ type queue struct {
 	length atomic.Int64
 	// spent is about how long all turns have taken, however far they overran.
 	spent atomic.Int64
+	// lookups counts the waiters that are Askers. It changes under mu.
+	lookups atomic.Int64
+	// unheardSince is when the oldest ring that no dispatcher has heard yet began, or about then. Zero is for none.
+	unheardSince atomic.Int64
 
 	mu    sync.Mutex
 	lanes map[laneKey]*lane
@@ -56,7 +55,7 @@ type queue struct {
 }
 
 // await returns when the caller's turn has come, or ctx has ended.
-func (q *queue) await(ctx context.Context, key laneKey, expected cost) {
+func (q *queue) await(ctx context.Context, key laneKey, expected time.Duration) {
 	turn := make(chan struct{})
 	l, place := q.add(key, waiter{turn, expected})
 	select {
@@ -80,16 +79,27 @@ func (q *queue) add(key laneKey, w waiter) (*lane, *list.Element) {
 		l = &lane{key: key}
 		l.place, q.lanes[key] = q.order.PushBack(l), l
 	}
+	q.startDispatcher()
+	q.count(key, 1)
+	return l, l.waiters.PushBack(w)
+}
+
+// startDispatcher does nothing if all run already. The caller holds mu.
+func (q *queue) startDispatcher() {
 	if last := len(q.bells) - 1; last >= 0 {
 		go q.dispatch(q.bells[last])
 		q.bells = q.bells[:last]
 	}
-	q.length.Add(1)
-	return l, l.waiters.PushBack(w)
+}
+
+func (q *queue) count(key laneKey, change int64) {
+	if q.length.Add(change); key.kind == lookup || key.kind == lookupAfterPause {
+		q.lookups.Add(change)
+	}
 }
 
 func (q *queue) remove(l *lane, place *list.Element) {
-	q.length.Add(-1)
+	q.count(l.key, -1)
 	if l.waiters.Remove(place); l.waiters.Len() == 0 {
 		q.order.Remove(l.place)
 		delete(q.lanes, l.key)
@@ -100,8 +110,10 @@ func (q *queue) remove(l *lane, place *list.Element) {
 func (q *queue) dispatch(b bell) {
 	for more := true; more; {
 		began, spent := now(), q.spent.Load()
+		q.unheardSince.CompareAndSwap(0, int64(began))
 		b.awaitIdleness()
-		// Work that takes no turns, such as point reads, may leave no processor idle. The queue still gets a share.
+		q.unheardSince.Store(0)
+		// Work that takes no turns, such as replication, may leave no processor idle. The queue still gets a share.
 		due := (now()-began)/leastShare - time.Duration(q.spent.Load()-spent)
 		owed := min(max(int(due/quantum()), 0), mostOwed)
 		more = q.release(1+max(idleProcessors(), owed), b)
@@ -118,14 +130,18 @@ const (
 func (q *queue) release(count int, b bell) (more bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for left := cost(count) * wholeTurn; left > 0 && q.order.Len() > 0; {
+	whole := quantum()
+	for left := time.Duration(count) * whole; left > 0 && q.order.Len() > 0; {
 		l := q.order.Front().Value.(*lane)
 		q.order.MoveToBack(l.place)
-		first := l.waiters.Front()
-		w := first.Value.(waiter)
-		close(w.turn)
-		left -= w.cost
-		q.remove(l, first)
+		// Lanes share time and not waiters, or a scan would get as many turns as all lookups together.
+		for until := left - whole; left > until && l.waiters.Len() > 0; {
+			first := l.waiters.Front()
+			w := first.Value.(waiter)
+			close(w.turn)
+			left -= w.cost
+			q.remove(l, first)
+		}
 	}
 	if more = q.order.Len() > 0; !more {
 		q.bells = append(q.bells, b)

@@ -23,6 +23,8 @@ const (
 	// Turns are kept long enough to dwarf their cost, and short enough for what waits behind one.
 	leastQuantum, mostQuantum = 500 * time.Microsecond, 4 * time.Millisecond
 	smallPerStep              = 16
+	// Most tasks end, or block, early in their first turn, so this many count as one whole turn.
+	firstPerWhole = 3
 	// longAfter is the work from which a task is long.
 	longAfter = 10 * time.Millisecond
 )
@@ -45,6 +47,9 @@ const (
 	Feed
 	// Bulk is a clone, a fetch, a push or a check of a whole store.
 	Bulk
+	// These are an Asker's.
+	lookup
+	lookupAfterPause
 )
 
 // Task is one statement or request. Several goroutines may work on it at once.
@@ -94,7 +99,7 @@ func Step(ctx context.Context) error {
 			t.Shed()
 		}
 		if waiting.length.Load() > 0 || idleProcessors() <= 0 {
-			waiting.await(ctx, t.lane(long), wholeTurn)
+			waiting.await(ctx, t.lane(long), length)
 		}
 		t.beginTurn()
 	}
@@ -114,7 +119,7 @@ func SmallStep(ctx context.Context) error {
 func Join(ctx context.Context) error {
 	if t, found := ctx.Value(taskKey{}).(*Task); found {
 		if waiting.length.Load() > 0 || hasBacklog() {
-			waiting.await(ctx, t.lane(false), firstTurn)
+			waiting.await(ctx, t.lane(false), quantum()/firstPerWhole+1)
 		}
 		t.beginTurn()
 	}

@@ -25,6 +25,7 @@ type lookups struct {
 	// parent is the context that it was made from.
 	parent context.Context
 	task   turns.Task
+	asker  turns.Asker
 	// send takes the batches of the one that runs. killed is nil until that is listed as a process.
 	send   func(*sqltypes.Result) error
 	killed *atomic.Bool
@@ -40,6 +41,7 @@ func (s *Session) Lookup(
 		return nil, "", fastpath.ErrDeclined
 	}
 	text, rest = statement.Text()
+	s.lookups.asker.Admit(ctx, s.client.User)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.enter(Statement{Text: text}, toRun); err != nil {
@@ -59,6 +61,7 @@ func (s *Session) Lookup(
 	if s.lookups.parent != ctx {
 		s.lookups.parent, s.lookups.context = ctx, s.Context(turns.With(ctx, &s.lookups.task))
 	}
+	s.lookups.task.User = s.client.User
 	s.lookups.task.Restart()
 	s.current.params = params
 	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
@@ -170,6 +173,7 @@ func (l lookupSource) Open(
 	}
 	l.s.tx.NoteQuery()
 	l.s.current.namesTable = true
+	defer l.s.lookups.asker.Resume(ctx)
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}
