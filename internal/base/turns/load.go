@@ -19,10 +19,10 @@ func ReadLoad() Load {
 	load, byUser := Load{Processors: runtime.GOMAXPROCS(0)}, map[string]int{}
 	waiting.mu.Lock()
 	defer waiting.mu.Unlock()
-	for key, l := range waiting.lanes {
+	for key, l := range waiting.lanes.all {
 		if key.long {
-			load.Long += l.waiters.Len()
-			if byUser[key.user] += l.waiters.Len(); byUser[key.user] > load.OfUser {
+			load.Long += l.length
+			if byUser[key.user] += l.length; byUser[key.user] > load.OfUser {
 				load.User, load.OfUser = key.user, byUser[key.user]
 			}
 		}

@@ -25,18 +25,17 @@ const (
 //
 // Its zero value is ready for use, by one goroutine at a time.
 type Asker struct {
-	lane laneKey
+	waiter waiter
 	// servedAt is when it last left the queue. The clock is read only in a crowd.
 	servedAt time.Duration
 }
 
-// Admit comes before each request. It returns early if ctx ends.
-func (a *Asker) Admit(ctx context.Context, user string) {
-	a.lane = laneKey{user: user, kind: lookup}
+// Admit comes before each request. It returns early if ctx ends. Requests of one shape wait behind each other, and
+// those of the user's other shapes do not. Nor do those that come after a pause.
+func (a *Asker) Admit(ctx context.Context, user string, shape uint32) {
+	a.waiter = waiter{lane: laneKey{user: user, kind: lookup}, flow: flowKey{shape: shape}, cost: lookupCost}
 	if waiting.isCrowded() {
-		if now()-a.servedAt >= leastPause {
-			a.lane.kind = lookupAfterPause
-		}
+		a.waiter.flow.afterPause = now()-a.servedAt >= leastPause
 		a.await(ctx)
 	}
 }
@@ -50,7 +49,8 @@ func (a *Asker) Resume(ctx context.Context) {
 }
 
 func (a *Asker) await(ctx context.Context) {
-	waiting.await(ctx, a.lane, lookupCost)
+	waiting.await(ctx, &a.waiter)
+	waiting.spent.Add(int64(lookupCost)) // or the queue would be owed turns for the time that its own lookups took
 	a.servedAt = now()
 }
 

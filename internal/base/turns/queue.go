@@ -14,12 +14,17 @@ const longPerProcessor = 128
 
 // waiting is the process's queue. It has two bells, since with one dispatcher a processor often ended its turn while
 // that ran on another, and went to sleep.
-var waiting = queue{lanes: map[laneKey]*lane{}, bells: []bell{openBell(), openBell()}}
+var waiting = queue{bells: []bell{openBell(), openBell()}}
 
 type waiter struct {
-	turn chan struct{}
+	lane laneKey
+	flow flowKey
 	// cost is how long it is expected to keep a processor.
 	cost time.Duration
+
+	turn chan struct{}
+	// place is its element of its flow.
+	place *list.Element
 }
 
 type laneKey struct {
@@ -28,12 +33,16 @@ type laneKey struct {
 	long bool
 }
 
-// lane has a waiter for each goroutine, the first to come at the front.
+// flowKey tells apart the waiters of one lane that should not wait behind each other. Tasks leave it zero.
+type flowKey struct {
+	shape      uint32
+	afterPause bool
+}
+
+// lane serves its flows in rotation, and the waiters of each in the order in which they came. It has no empty flow.
 type lane struct {
-	key     laneKey
-	waiters list.List
-	// place is the lane's element of queue.order.
-	place *list.Element
+	flows  rotation[flowKey, list.List]
+	length int
 }
 
 // queue serves its lanes in rotation. It has no empty lane.
@@ -48,40 +57,52 @@ type queue struct {
 	unheardSince atomic.Int64
 
 	mu    sync.Mutex
-	lanes map[laneKey]*lane
-	order list.List
+	lanes rotation[laneKey, lane]
 	// bells are those that no dispatcher has. While there is a waiter, there is a dispatcher.
 	bells []bell
 }
 
 // await returns when the caller's turn has come, or ctx has ended.
-func (q *queue) await(ctx context.Context, key laneKey, expected time.Duration) {
-	turn := make(chan struct{})
-	l, place := q.add(key, waiter{turn, expected})
+func (q *queue) await(ctx context.Context, w *waiter) {
+	w.turn = make(chan struct{})
+	q.add(w)
 	select {
-	case <-turn:
+	case <-w.turn:
 	case <-ctx.Done():
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		select {
-		case <-turn:
+		case <-w.turn:
 		default:
-			q.remove(l, place)
+			q.remove(q.lanes.find(w.lane), w)
 		}
 	}
 }
 
-func (q *queue) add(key laneKey, w waiter) (*lane, *list.Element) {
+func (q *queue) add(w *waiter) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := q.lanes[key]
-	if l == nil {
-		l = &lane{key: key}
-		l.place, q.lanes[key] = q.order.PushBack(l), l
-	}
+	l := q.lanes.join(w.lane)
+	w.place = l.flows.join(w.flow).PushBack(w)
+	q.count(l, w, 1)
 	q.startDispatcher()
-	q.count(key, 1)
-	return l, l.waiters.PushBack(w)
+}
+
+func (q *queue) remove(l *lane, w *waiter) {
+	flow := l.flows.find(w.flow)
+	if flow.Remove(w.place); flow.Len() == 0 {
+		l.flows.remove(w.flow)
+	}
+	if q.count(l, w, -1); l.length == 0 {
+		q.lanes.remove(w.lane)
+	}
+}
+
+func (q *queue) count(l *lane, w *waiter, change int) {
+	l.length += change
+	if q.length.Add(int64(change)); w.lane.kind == lookup {
+		q.lookups.Add(int64(change))
+	}
 }
 
 // startDispatcher does nothing if all run already. The caller holds mu.
@@ -89,20 +110,6 @@ func (q *queue) startDispatcher() {
 	if last := len(q.bells) - 1; last >= 0 {
 		go q.dispatch(q.bells[last])
 		q.bells = q.bells[:last]
-	}
-}
-
-func (q *queue) count(key laneKey, change int64) {
-	if q.length.Add(change); key.kind == lookup || key.kind == lookupAfterPause {
-		q.lookups.Add(change)
-	}
-}
-
-func (q *queue) remove(l *lane, place *list.Element) {
-	q.count(l.key, -1)
-	if l.waiters.Remove(place); l.waiters.Len() == 0 {
-		q.order.Remove(l.place)
-		delete(q.lanes, l.key)
 	}
 }
 
@@ -131,19 +138,16 @@ func (q *queue) release(count int, b bell) (more bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	whole := quantum()
-	for left := time.Duration(count) * whole; left > 0 && q.order.Len() > 0; {
-		l := q.order.Front().Value.(*lane)
-		q.order.MoveToBack(l.place)
+	for left := time.Duration(count) * whole; left > 0 && q.length.Load() > 0; {
 		// Lanes share time and not waiters, or a scan would get as many turns as all lookups together.
-		for until := left - whole; left > until && l.waiters.Len() > 0; {
-			first := l.waiters.Front()
-			w := first.Value.(waiter)
-			close(w.turn)
+		for l, until := q.lanes.next(), left-whole; left > until && l.length > 0; {
+			w := l.flows.next().Front().Value.(*waiter)
 			left -= w.cost
-			q.remove(l, first)
+			q.remove(l, w)
+			close(w.turn)
 		}
 	}
-	if more = q.order.Len() > 0; !more {
+	if more = q.length.Load() > 0; !more {
 		q.bells = append(q.bells, b)
 	}
 	return more
@@ -153,11 +157,11 @@ func (q *queue) release(count int, b bell) (more bool) {
 func (q *queue) isFullFor(key laneKey) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	own, users := q.lanes[key], 0
-	for other := range q.lanes {
+	own, users := q.lanes.find(key), 0
+	for other := range q.lanes.all {
 		if other.long && other.kind == key.kind {
 			users++
 		}
 	}
-	return own != nil && own.waiters.Len()*users >= longPerProcessor*runtime.GOMAXPROCS(0)
+	return own != nil && own.length*users >= longPerProcessor*runtime.GOMAXPROCS(0)
 }

@@ -7,6 +7,8 @@
 // A turn is not owned, and is never given back. Work that blocks just leaves its processor to the next in the queue,
 // so no wait for a client, a lock or another node has to be marked, and none can deadlock on a turn.
 //
+// Lookups are too short for turns, and queue only in a crowd: see Asker.
+//
 // The processors belong to the process, and so does the queue. journal/taking-turns.md has the measurements.
 package turns
 
@@ -47,9 +49,8 @@ const (
 	Feed
 	// Bulk is a clone, a fetch, a push or a check of a whole store.
 	Bulk
-	// These are an Asker's.
+	// lookup is an Asker's.
 	lookup
-	lookupAfterPause
 )
 
 // Task is one statement or request. Several goroutines may work on it at once.
@@ -99,7 +100,7 @@ func Step(ctx context.Context) error {
 			t.Shed()
 		}
 		if waiting.length.Load() > 0 || idleProcessors() <= 0 {
-			waiting.await(ctx, t.lane(long), length)
+			waiting.await(ctx, &waiter{lane: t.lane(long), cost: length})
 		}
 		t.beginTurn()
 	}
@@ -119,7 +120,7 @@ func SmallStep(ctx context.Context) error {
 func Join(ctx context.Context) error {
 	if t, found := ctx.Value(taskKey{}).(*Task); found {
 		if waiting.length.Load() > 0 || hasBacklog() {
-			waiting.await(ctx, t.lane(false), quantum()/firstPerWhole+1)
+			waiting.await(ctx, &waiter{lane: t.lane(false), cost: quantum()/firstPerWhole + 1})
 		}
 		t.beginTurn()
 	}

@@ -41,7 +41,7 @@ func (s *Session) Lookup(
 		return nil, "", fastpath.ErrDeclined
 	}
 	text, rest = statement.Text()
-	s.lookups.asker.Admit(ctx, s.client.User)
+	s.lookups.asker.Admit(ctx, s.client.User, statement.Shape())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.enter(Statement{Text: text}, toRun); err != nil {

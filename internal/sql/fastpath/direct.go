@@ -8,6 +8,7 @@ package fastpath
 
 import (
 	"errors"
+	"hash/crc32"
 	"math"
 	"strconv"
 	"strings"
@@ -72,7 +73,9 @@ func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindV
 	t, known := c.templates[string(s.shape)]
 	c.mu.RUnlock()
 	if !known {
-		t = parse(string(s.shape))
+		if t = parse(string(s.shape)); t != nil {
+			t.shapeHash = crc32.ChecksumIEEE(s.shape)
+		}
 		c.mu.Lock()
 		if c.templates == nil || len(c.templates) >= maxShapes {
 			c.templates = make(map[string]*template)
@@ -82,6 +85,9 @@ func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindV
 	}
 	return Statement{t, s}, t != nil
 }
+
+// Shape is the same for statements that differ only in their values, and as a rule differs for others.
+func (s Statement) Shape() uint32 { return s.shapeHash }
 
 // Text returns the statement, and those that follow it.
 func (s Statement) Text() (first, rest string) { return s.scanner.first, s.scanner.rest }

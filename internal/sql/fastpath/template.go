@@ -23,6 +23,8 @@ const noSlot slot = -1
 
 // template is what a shape asks for, before any table is known.
 type template struct {
+	shapeHash uint32
+
 	// setMinPosition is for SET @@relaychain_min_position, which has nothing else.
 	setMinPosition bool
 

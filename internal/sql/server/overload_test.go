@@ -2,10 +2,15 @@ package server
 
 import (
 	"context"
+	"os"
 	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // Each sort of query must take turns, or it would never be counted, and none would be refused.
@@ -34,5 +39,56 @@ func TestTooManyLongQueriesAreRefusedWhileShortOnesAreAnswered(t *testing.T) {
 		for range clients - 1 {
 			assert.Error(t, <-ended)
 		}
+	}
+}
+
+// The test counts how many of the crowd's lookups are answered during a wait. In one line, that is about all of them.
+func TestACrowdOfLookupsKeepsNothingElseWaiting(t *testing.T) {
+	const clients, crowded = 1500, "SELECT v FROM t WHERE id = 1"
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	in, out, err := os.Pipe()
+	require.NoError(t, err)
+	defer in.Close()
+	defer out.Close()
+	crowd := make([]testClient, clients)
+	for i := range crowd {
+		crowd[i] = server.connect("db")
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var answered atomic.Int64
+	var isOver atomic.Bool
+	var asking, eachServed sync.WaitGroup
+	defer asking.Wait()
+	defer isOver.Store(true)
+	eachServed.Add(clients)
+	for _, member := range crowd {
+		asking.Go(func() {
+			for count := 1; !isOver.Load(); count++ {
+				assert.Equal(t, "10", member.ask(crowded))
+				if answered.Add(1); count == 3 {
+					eachServed.Done()
+				}
+			}
+		})
+	}
+	eachServed.Wait()
+
+	for name, wait := range map[string]func(){
+		"a message": func() {
+			go func() { _, _ = out.WriteString("x") }()
+			_, _ = in.Read(make([]byte, 1))
+		},
+		"a write":                   func() { c.must("UPDATE t SET v = v + 1 WHERE id = 2") },
+		"a lookup of another shape": func() { c.expect("SELECT id FROM t WHERE id = 1", "1") },
+	} {
+		passed := make([]int64, 15)
+		for i := range passed {
+			before := answered.Load()
+			wait()
+			passed[i] = answered.Load() - before
+		}
+		slices.Sort(passed)
+		assert.Less(t, passed[len(passed)/2], int64(clients/2), name)
 	}
 }
