@@ -43,31 +43,63 @@ So no base must stay readable, and nothing grows with the distance that the main
 - **That the file is needed only once memory is full.** The cache also drops a page when its set is, and each such loss cost a
   whole pack. Now the file is used from 8 MiB on, or from the first loss.
 - **That a pack is always worth building.** Two tests that count reads failed: a write that named one point read 1,100 rows.
-  Now searches earn credit by the rows that they read or were spared, and builds and comparisons spend it.
+  Now searches earn credit by the rows that they read or were spared, and builds and comparisons spend it. A point earns
+  none, since its cell is as good as a box. So a table of points is searched as before.
 
 ## Figures
 
-In one run on a busy machine, a window of ten cost 0.26 of PostGIS during edits and 0.29 on any branch, and the nearest ten 0.39.
+A replica's CPU for a prepared query, on one core of a machine with a load of 30 to 40, with a million lines in SRID 3857 and 40,000
+branches. Places are drawn by Zipf's law, the systems took turns, and every answer was checked. Times are those of one run, and ratios
+those of three. **Each run began with 20 s of searches (45 s with the small cache), which built the packs.** After only 5 s a window of ten still
+cost 470 to 630 µs, which is twice what it did with the sieve.
+
+| µs | Sieve, one run | Boxes | PostGIS | Boxes / PostGIS | Target |
+|---|--:|--:|--:|--:|--:|
+| A window of 10 | 233 | 50 | 201 | 0.25, 0.27, 0.25 | 0.4 |
+| The same during edits | 257 | 63 | 176 | 0.36, 0.25, 0.27 | 0.4 |
+| On any branch, mostly its first read | 353 | 118 | 190 | **0.62, 0.62, 0.63**; 0.73 under a profile | 0.5 |
+| With 32 MiB of cache | 2,491, an earlier study | 63 | 214 | 0.31, 0.29, 0.28 | 1 |
+| A window of 1,000, as WKB | 5,255 | 1,010 | 1,328 | **0.76, 0.65, 0.76** | 0.5 |
+| As GeoJSON | 6,749 | 3,584 | 4,510 | **0.79, 0.71, 0.74** | 0.5 |
+| Where a tag keeps 100 | 3,018 | 734 | 987 | **0.74, 0.69, 0.74** | 0.4 |
+| The nearest 10 | 2,065 | 81 | 184 | 0.44, 0.42, 0.35 | 0.5 |
+| The nearest 10 of a window's 90 | 1,935 | 157 | 132 | 1.19, 1.32, 1.09 | |
+| A window of 10 in SRID 4326, of 60,000 lines, as text on a primary | 250 | 83 | 105 | 0.84, 0.79, 0.87, in one run | |
+
+A branch's first read spends a third of its time on the comparison, mostly in loading the nodes that differ. Once most branches had been
+read, one run gave 0.29. A window of 1,000 has no one cause left: a third goes to gathering and sorting its rows, and the rest to
+finding their fields and sending them.
+
+| By itself, one run each | A window of 10 | Of 1,000 | With a tag |
+|---|--:|--:|--:|
+| Boxes with rows, over PostGIS | 0.33, during edits | 1.39 | 0.97 |
+| And shapes tested and written without decoding | | 1.31 | 0.81 |
+| And no test of a row inside the window, and one buffer for all batches | 0.26, during edits | 0.78 | 0.65 |
 
 ## Large polygons
 
 A shape of 64 vertices or more gets boxes over its edges at its first use, and a join keeps the last two such shapes. A row
 whose edges clearly cross the boundary, or clearly do not, then needs no topology. One that touches it still does.
 
+Joining 60,000 generated roads with 11 districts of 3,000 vertices, in SRID 4326, took over 20 s by `ST_Within` or `ST_Intersects`. It now
+takes 150 to 340 ms, of which 60 are the client's start. PostGIS takes 90 to 140 ms on its plane, and counts the same rows.
+
 `ST_Simplify` follows MySQL, which turns each shell counterclockwise and starts a ring at the vertex farthest from its first.
 It gave MySQL 9.6's text for 12,000 generated shapes, and six relations its answers for 8,000 pairs with a large polygon.
 
 ## What is left
 
-- A start, and a commit of more than about 8,000 rows, lose all packs. Building them again takes some 5 µs for each row of the
+- A start, and a commit of more than 8,000 to 16,000 rows, lose all packs. Building them again takes some 5 µs for each row of the
   regions that are wanted.
 - The shapes that cross the middle of the largest squares are one pack, which every search there waits for when it is built
   again. With over 262,144 of them, searches there are left to the index. No table that large was tried.
 - Collections and `MULTI` shapes get boxes, but are still decoded to be tested and written.
+- The benchmark's windows are on a table that no branch edits.
 - A transaction that has changed the table searches the index.
 
 ## Tests
 
 Package `boxes` is tested with limits so small that a few hundred rows reach them all: against a list of each version's rows,
 on random branches, with a damaged file, and with half of the chunks missing. `TestStoredShapesAnswerAsValuesDo` holds the direct
-path, the engine and a table without an index equal, on two branches during edits.
+path, the engine and a table without an index equal, on two branches during edits. Seven faults were planted by hand, and the tests
+caught each.
