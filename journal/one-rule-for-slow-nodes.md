@@ -35,7 +35,7 @@ Real packets, 80 ms between regions, 200 changes a second, and four cores of a b
 
 | | `da4e7e51` | With the rule |
 |---|---|---|
-| A relay has 4 ms in each 100, for a minute; 2 replicas | 4,876; 8,088 | **88; 106**, and 234 at worst |
+| A relay has 4 ms in each 100, for a minute; 2 replicas | 4,876; 8,088 | **88; 106**, and 234 at worst. Three later runs: 100, 105 and 150 at p99 |
 | The same with 8 replicas, on cores that are 75% busy | | 96; 386 |
 | The same for 30 s, and its 2 replicas list a second relay | 89; 2,500 in that test | 87; 96 |
 | The relay is dead | 88; 418 in that test | 87; 183 |
