@@ -55,6 +55,17 @@ This is near the second writer that was once refused. It differs in that it deci
 Parts are no longer pooled, a statement fetches each part's memory at once, and a helper gets its own sketcher back. Those came together with whole parts, and **no gain of theirs shows.** Sketching took 6.1 to 6.7 ms on
 that machine, and I cannot tell whether the machine or the fresh memory made it slower.
 
+`BenchmarkEdits` writes 1,000 scattered rows, or upserts 3,000, and rolls back. These are three alternating runs on four cores of a busy machine, in ms.
+
+| | Before | After | With no trees built ahead: before | After |
+|---|---|---|---|---|
+| `INSERT` | 5.2, 5.6, 5.5 | 6.0, 4.5, 7.9 | 6.6, 6.6, 6.0 | 4.8, 5.4, 5.5 |
+| Upsert | 33, 35, 37 | 30, 27, 30 | | |
+| `UPDATE` | 9.5, 9.5, 10.8 | 9.1, 9.2, 11.9 | 8.8, 7.2, 8.2 | 5.7, 6.3, 5.8 |
+| `DELETE` | 3.9, 4.2, 5.0 | **5.8, 5.2, 7.7** | 4.6, 4.2, 4.5 | 3.3, 3.8, 3.7 |
+
+So a `DELETE` that is rolled back at once got slower, and only where trees are built ahead. I suppose that builds now begin more often, since no helper is still sorting, and `ROLLBACK` waits for them to stop. That was not traced.
+
 ## What did not pay
 
 One to four runs each, of the same load.
