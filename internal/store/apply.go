@@ -28,6 +28,8 @@ type Batch struct {
 	// ShowFirst shows the entry at once, and checks its chunks afterwards. If there are no Chunks, the store makes them
 	// from the Bundle. That must be one patch, and CanShowFirst must have been asked.
 	ShowFirst bool
+	// KeepScripts, with ShowFirst and MayLack, stores the leaves that the bundle names as scripts, if the entry vouches for it.
+	KeepScripts bool
 }
 
 // Size is the bytes of the batch's chunks.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
@@ -108,7 +109,9 @@ func isNewBaseDue(addr chunk.Addr, size, editBytes, deltaBytes, baseBytes int) b
 func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
 	s := w.cut.store
 	entry, found, _ := w.cut.state.locate(edited, index.Checked)
-	if !found || !entry.IsDelta {
+	if entry.Cost > 0 {
+		return deltaBase{}, false
+	} else if !found || !entry.IsDelta {
 		return deltaBase{addr: edited, length: entry.Length}, found
 	}
 	base, err := w.baseOf(entry)
@@ -138,7 +141,7 @@ func (w *recordWriter) baseOf(entry index.Entry) (deltaBase, error) {
 }
 
 func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {
-	baseData, found := w.cut.state.unflushed.Get(base)
+	baseData, found := w.cut.state.inMemory(base)
 	if !found {
 		var err error
 		if baseData, err = w.cut.unpack(base, nil); err != nil {
@@ -152,11 +155,13 @@ func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {
 const maxDepth = 4
 
 // rebuild returns the chunk that a record encodes, in buf if it fits. depth counts the deltas on top of this record.
-func (v *View) rebuild(record pack.Record, buf []byte, depth int) ([]byte, error) {
-	if !record.IsDelta() {
+func (v *View) rebuild(addr chunk.Addr, record pack.Record, buf []byte, depth int) ([]byte, error) {
+	if record.IsScript() {
+		return newLeafMaker(v).make(patch.Leaf{Addr: addr, Script: record.Block}, buf)
+	} else if !record.IsDelta() {
 		return chunk.Packed(record.Block).Unpack(buf)
 	}
-	if mended, found := v.state.unflushed.Get(record.Base); found {
+	if mended, found := v.state.inMemory(record.Base); found {
 		return chunk.Delta(record.Block).Unpack(buf, slices.Clip(mended))
 	}
 	packed, unpacked := v.store.buffers.get(), v.store.buffers.get()
@@ -169,7 +174,7 @@ func (v *View) rebuild(record pack.Record, buf []byte, depth int) ([]byte, error
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := v.rebuild(base, unpacked[:], depth+1)
+	data, err := v.rebuild(record.Base, base, unpacked[:], depth+1)
 	if err != nil {
 		return nil, err
 	}

@@ -52,6 +52,9 @@ func (op *opener) begin(p *step, b Batch, targets []chunk.Addr) (first *opening)
 		return earlier[0]
 	case b.ShowFirst && len(b.Chunks) == 0:
 		o.bundle = b.Bundle
+		if b.KeepScripts {
+			o.sum = b.Entry.BundleSum
+		}
 	}
 	o.before, o.tried, p.opening = op.store.View(), make(chan struct{}), o
 	if len(earlier) == 0 {
@@ -64,12 +67,16 @@ func (op *opener) run(o *opening) {
 	for o != nil {
 		o.makeAtItsPace()
 		made, err := o.finishAndLetGo()
+		var scripts []freshChunk
+		if err == nil && len(made.Leaves) > 0 {
+			made.Chunks, scripts, err = op.boundChains(made)
+		}
 		if err == nil && o.mayLack {
-			err = op.store.ClaimRoom(op.store.life, made.Chunks)
+			err = op.store.space.claimFor(op.store.life, made.Chunks, scripts)
 		}
 		next := o
 		if err == nil {
-			next, err = op.complete(o, made)
+			next, err = op.complete(o, made, scripts)
 		}
 		if err != nil {
 			next = op.fail(o, fmt.Errorf("%w of entry %d: %s", errUnmade, o.step.head.Position, err.Error()))
@@ -90,7 +97,7 @@ func (o *opening) finishAndLetGo() (patch.Result, error) {
 
 // complete checks the chunks of the first opening, gives them to its step, and returns the next opening. The check runs
 // beside Apply.
-func (op *opener) complete(o *opening, made patch.Result) (*opening, error) {
+func (op *opener) complete(o *opening, made patch.Result, scripts []freshChunk) (*opening, error) {
 	s := op.store
 	defer s.barrier.holdOffSweeps()()
 	view := s.View()
@@ -104,7 +111,7 @@ func (op *opener) complete(o *opening, made patch.Result) (*opening, error) {
 		store: s, now: view.state, later: addrsOf(view.state.stepsAfter(o.step)), addrs: &op.addrs,
 		shade: func(addrs ...chunk.Addr) { used = append(used, addrs...) },
 	}
-	fresh, err := check.check(made.Chunks, made.Edits, o.targets)
+	fresh, err := check.check(made.Chunks, made.Edits, scripts, o.targets)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +241,7 @@ func (op *opener) mend(o *opening) (*opening, error) {
 	}
 	var reached patch.Result
 	for size := 0; size <= 2*patch.MaxSize; {
-		next, err := op.complete(o, reached)
+		next, err := op.complete(o, reached, nil)
 		missing, ok := errors.AsType[*chunk.MissingError](err)
 		if !ok {
 			return next, err

@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/patch"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -35,6 +36,9 @@ type opening struct {
 	ready   patch.Result
 	readyAt func() map[chunk.Addr]int
 	pace    openingPace
+	// sum is zero unless the scripts of the bundle's leaves are to be kept. leaves has those that readers have made.
+	sum    reflog.BundleSum
+	leaves madeLeaves
 
 	// before is the store without the step. It is nil once all chunks have been made.
 	before *View
@@ -55,28 +59,33 @@ func (s *Store) CanShowFirst() bool { return !s.HasGap() && !s.Keeps().Partial &
 
 func (o *opening) patch() (*patch.Opening, error) {
 	o.once.Do(func() {
-		opened, err := bundle.Open(o.before.store.opts.Format, (*bases)(o), o.bundle)
+		opened, err := bundle.Open(o.before.store.opts.Format, (*bases)(o), o.bundle, o.sum)
 		o.opened.Store(opened)
 		o.openErr = err
 	})
 	return o.opened.Load(), o.openErr
 }
 
-// get returns a chunk that is at the top or whose parent has been read, or any after finish. Otherwise it returns nil.
-func (o *opening) get(addr chunk.Addr) []byte {
+// get returns a chunk, or the script that is kept for it, if it is at the top or its parent has been read, or after finish.
+func (o *opening) get(addr chunk.Addr) ([]byte, patch.Script) {
 	if o.bundle != nil {
 		if opened, err := o.patch(); err == nil {
-			data := opened.Get(addr)
+			data, script := opened.Get(addr)
 			if opened.Demands() > fewDemands {
 				o.hurry()
 			}
-			return data
+			return data, script
 		}
 	}
 	if i, found := o.readyAt()[addr]; found {
-		return o.ready.Chunks[i].Data
+		return o.ready.Chunks[i].Data, nil
 	}
-	return nil
+	return nil, nil
+}
+
+func (o *opening) has(addr chunk.Addr) bool {
+	data, script := o.get(addr)
+	return data != nil || script != nil
 }
 
 func (o *opening) placeReady() map[chunk.Addr]int {
@@ -101,7 +110,7 @@ func (o *opening) finish() (patch.Result, error) {
 // expects reports, without making anything, whether a chunk is known to be present once the opening has succeeded.
 func (o *opening) expects(addr chunk.Addr) bool {
 	opened := o.opened.Load()
-	return slices.Contains(o.targets, addr) || opened != nil && opened.Expects(addr) || o.bundle == nil && o.get(addr) != nil
+	return slices.Contains(o.targets, addr) || opened != nil && opened.Expects(addr) || o.bundle == nil && o.has(addr)
 }
 
 // bases reads what an opening's chunks are made from. It asks for no repair.
@@ -123,21 +132,24 @@ func (st *state) expectsAll(err error) bool {
 	})
 }
 
-// open returns a chunk of the openings, or nil. For a reader that has come down from the top it makes only a few.
-func (st *state) open(addr chunk.Addr) []byte {
-	for _, o := range st.openings {
-		if data := o.get(addr); data != nil {
-			return data
+// open returns a chunk of the view's first openings. For a reader that has come down from the top it makes only a few.
+func (v *View) open(openings []*opening, addr chunk.Addr) ([]byte, error) {
+	for _, finishes := range [...]bool{false, true} {
+		for i, o := range openings {
+			if finishes {
+				o.hurry()
+				_, _ = o.finish() // the opener deals with a failure
+			}
+			if data, script := o.get(addr); data != nil {
+				return data, nil
+			} else if script != nil {
+				maker := newLeafMaker(v)
+				maker.openings = openings[:i]
+				return o.leaves.get(maker, patch.Leaf{Addr: addr, Script: script})
+			}
 		}
 	}
-	for _, o := range st.openings {
-		o.hurry()
-		_, _ = o.finish() // the opener deals with a failure
-		if data := o.get(addr); data != nil {
-			return data
-		}
-	}
-	return nil
+	return nil, chunk.Missing(addr)
 }
 
 // awaitOpenings waits for the first try of each, and returns the first failure.
@@ -156,7 +168,7 @@ func (st *state) hasOpened(addr chunk.Addr) bool {
 	st.hurry()
 	return slices.ContainsFunc(st.openings, func(o *opening) bool {
 		<-o.tried
-		return o.failure == nil && o.get(addr) != nil
+		return o.failure == nil && o.has(addr)
 	})
 }
 
@@ -172,7 +184,7 @@ func (st *state) opened() (*state, error) {
 		}
 	}
 	next := *st
-	next.openings, next.unflushed = nil, index.Map[[]byte]{}
+	next.openings, next.unflushed = nil, index.Map[unflushedChunk]{}
 	for _, p := range st.waiting {
 		next.addUnflushed(p.fresh)
 	}

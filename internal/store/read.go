@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
@@ -49,16 +50,23 @@ func (v *View) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte
 }
 
 func (v *View) getLocal(addr chunk.Addr, buf []byte) ([]byte, error) {
-	if data, found := v.state.unflushed.Get(addr); found {
-		return data, nil
-	}
-	data, err := v.unpack(addr, buf)
-	if chunk.IsMissing(err) {
-		if data := v.state.open(addr); data != nil {
-			return data, nil
-		}
+	data, err := v.getStored(addr, buf)
+	if len(v.state.openings) > 0 && chunk.IsMissing(err) {
+		return v.open(v.state.openings, addr)
 	}
 	return data, err
+}
+
+// getStored is getLocal without the openings.
+func (v *View) getStored(addr chunk.Addr, buf []byte) ([]byte, error) {
+	switch c, found := v.state.unflushed.Get(addr); {
+	case !found:
+		return v.unpack(addr, buf)
+	case c.cost > 0:
+		return newLeafMaker(v).make(patch.Leaf{Addr: addr, Script: c.bytes}, buf)
+	default:
+		return c.bytes, nil
+	}
 }
 
 // getElsewhere asks other nodes for a chunk that could not be read because of cause, if the view ought to have it.
@@ -86,7 +94,7 @@ func (v *View) unpack(addr chunk.Addr, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.rebuild(record, buf, 0)
+	return v.rebuild(addr, record, buf, 0)
 }
 
 // GetPacked is Get in the form that packs have.
@@ -95,7 +103,10 @@ func (v *View) GetPacked(ctx context.Context, addr chunk.Addr) (chunk.Packed, er
 	if err == nil {
 		return packed, nil
 	}
-	data, err := v.getElsewhere(ctx, addr, err)
+	return packUnlessFailed(v.getElsewhere(ctx, addr, err))
+}
+
+func packUnlessFailed(data []byte, err error) (chunk.Packed, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -107,21 +118,19 @@ func (v *View) Peek(addr chunk.Addr) (chunk.Packed, error) { return v.PeekInto(a
 
 // PeekInto is Peek, using buf if the chunk fits.
 func (v *View) PeekInto(addr chunk.Addr, buf []byte) (chunk.Packed, error) {
-	if data, found := v.state.unflushed.Get(addr); found {
-		return chunk.Pack(data), nil
+	if _, found := v.state.unflushed.Get(addr); found {
+		return packUnlessFailed(v.getStored(addr, nil))
 	}
 	record, err := v.read(addr, v.state.sweep, buf)
 	if len(v.state.openings) > 0 && chunk.IsMissing(err) {
-		if data := v.state.open(addr); data != nil {
-			return chunk.Pack(data), nil
-		}
+		return packUnlessFailed(v.open(v.state.openings, addr))
 	}
 	if err != nil || !record.IsDelta() {
 		return record.Block, err
 	}
 	unpacked := v.store.buffers.get()
 	defer v.store.buffers.put(unpacked)
-	data, err := v.rebuild(record, unpacked[:], 0)
+	data, err := v.rebuild(addr, record, unpacked[:], 0)
 	if err != nil {
 		return nil, err
 	}

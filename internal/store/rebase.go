@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
 )
@@ -31,10 +33,11 @@ func (p *pass) planRebasing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		dead, loses := p.deadBase(entry)
+		bases, loses := p.lostBases(entry)
 		if !loses {
 			continue
 		}
+		dead := bases[0]
 		base, outcome, err := planned.Mark(dead)
 		cost := int64(base.Length)
 		if outcome == index.MarkedBefore {
@@ -44,14 +47,36 @@ func (p *pass) planRebasing(ctx context.Context) error {
 		if err != nil {
 			return p.store.noteDamage(err)
 		}
+		if entry.Cost > 0 {
+			cost = max(cost, scriptedBytes)
+		}
 		if total := p.rebasingBytes + cost; total <= forLeaves || !base.Leaf && total <= forAll {
 			p.rebasingBytes = total
 			continue
 		}
 		p.sparedTrees = p.sparedTrees || !base.Leaf
-		if err := p.mark(ctx, nobody, dead); err != nil {
+		if err := p.spare(ctx, bases); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// scriptedBytes is a guess of the room that the leaf of a script takes whole, which its source may not tell.
+const scriptedBytes = 4 << 10
+
+// spare marks dead bases, and those that they need in turn.
+func (p *pass) spare(ctx context.Context, dead []chunk.Addr) error {
+	for i := 0; i < len(dead); i++ {
+		if !p.marks.Omits(dead[i]) {
+			continue
+		}
+		entry, _, err := index.Find(p.runs, nil, dead[i], index.Checked)
+		if err := cmp.Or(p.store.noteDamage(err), p.mark(ctx, nobody, dead[i])); err != nil {
+			return err
+		}
+		further, _ := p.lostBases(entry)
+		dead = append(dead, further...)
 	}
 	return nil
 }
@@ -70,20 +95,34 @@ func (p *pass) takesBaseFrom(run *index.Run) bool {
 }
 
 func (p *pass) losesBase(entry index.Entry) bool {
-	_, loses := p.deadBase(entry)
+	_, loses := p.lostBases(entry)
 	return loses
 }
 
-// deadBase reports whether a surviving entry must be stored anew, because the pass removes its base or it is damaged.
-// The base of a damaged one is zero.
-func (p *pass) deadBase(entry index.Entry) (base chunk.Addr, loses bool) {
+// lostBases reports whether a surviving entry must be stored anew, because the pass removes some of its bases or it is
+// damaged. The one base of a damaged entry is zero.
+func (p *pass) lostBases(entry index.Entry) (bases []chunk.Addr, loses bool) {
 	if !entry.IsDelta {
-		return base, false
+		return nil, false
 	}
 	buf := p.store.buffers.get()
 	defer p.store.buffers.put(buf)
 	record, err := p.view.readEntry(entry, buf[:])
-	return record.Base, err != nil || p.marks.Omits(record.Base)
+	if err != nil {
+		return []chunk.Addr{{}}, true
+	}
+	bases = p.deadBases(record)
+	return bases, len(bases) > 0
+}
+
+func (p *pass) deadBases(record pack.Record) (dead []chunk.Addr) {
+	var room [patch.MaxSources]chunk.Addr
+	for _, base := range record.AppendBases(room[:0]) {
+		if p.marks.Omits(base) {
+			dead = append(dead, base)
+		}
+	}
+	return dead
 }
 
 // rebase returns the new record of a delta whose base is dead.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/store/files"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/pack"
@@ -116,15 +117,30 @@ func (w *recordWriter) encode(round []plannedRecord) error {
 }
 
 func (w *recordWriter) encodeOne(l *recordLane, r *plannedRecord) {
-	if base, delta := w.deltaFor(r); delta != nil {
+	data := r.Data
+	if r.script != nil {
+		if data = w.secondCopy(r); data == nil {
+			r.record = pack.Record{Block: r.script, Cost: r.cost}
+			return
+		}
+	} else if base, delta := w.deltaFor(r); delta != nil {
 		base.latest = delta
 		r.form, r.record = base, pack.Record{Base: base.addr, Block: delta}
 		return
 	}
 	start := len(l.packed)
-	l.packed = pack.AppendCompressed(l.packed, r.Data)
+	l.packed = pack.AppendCompressed(l.packed, data)
 	r.record = pack.Record{Block: l.packed[start:]}
 	r.form = deltaBase{addr: r.Addr, length: r.record.Length()}
+}
+
+// secondCopy makes a leaf of which a pack has a copy already, since that may be among what its sources need. It returns
+// nil for any other, and for one that is damaged and so must be repaired in any case.
+func (w *recordWriter) secondCopy(r *plannedRecord) (data []byte) {
+	if !w.cut.state.lacksAnyCopy(r.Addr) {
+		data, _ = newLeafMaker(w.cut).make(patch.Leaf{Addr: r.Addr, Script: r.script}, nil)
+	}
+	return data
 }
 
 func (w *recordWriter) append(to *files.Writer, r *plannedRecord) index.Entry {

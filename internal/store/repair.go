@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
@@ -30,7 +31,13 @@ func (v *View) repair(ctx context.Context, addr chunk.Addr, cause error) ([]byte
 	}
 	// A delta may be unreadable only because its base is damaged. Repairing the base mends every delta on it, even
 	// those that no other node has.
-	if record, err := v.read(addr, v.state.sweep, nil); err == nil && record.IsDelta() {
+	if record, err := v.read(addr, v.state.sweep, nil); err == nil && record.IsScript() {
+		maker := newLeafMaker(v)
+		maker.repair = func(source chunk.Addr, cause error) ([]byte, error) { return v.repair(ctx, source, cause) }
+		if data, err := maker.make(patch.Leaf{Addr: addr, Script: record.Block}, nil); err == nil {
+			return data, nil
+		}
+	} else if err == nil && record.IsDelta() {
 		if base, err := s.repairer.fetchAndMend(ctx, record.Base, cause); err == nil {
 			return chunk.Delta(record.Block).Unpack(nil, base)
 		}

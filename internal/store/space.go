@@ -132,14 +132,21 @@ const maxAllowance = 16 << 20
 // ClaimRoom fails with syscall.ENOSPC if storing chunks would eat into the reserve. A stage on disk checks this by
 // itself.
 func (s *Store) ClaimRoom(ctx context.Context, chunks []chunk.Chunk) error {
+	return s.space.claimFor(ctx, chunks, nil)
+}
+
+func (sp *space) claimFor(ctx context.Context, chunks []chunk.Chunk, scripts []freshChunk) error {
 	bytes := 0
 	for _, c := range chunks {
 		bytes += len(c.Data)
 	}
+	for i := range scripts {
+		bytes += 2*index.EntrySize + len(scripts[i].script)
+	}
 	if bytes == 0 {
 		return nil
 	}
-	return s.space.claim(ctx, bytes)
+	return sp.claim(ctx, bytes)
 }
 
 func (sp *space) claim(ctx context.Context, bytes int) error {

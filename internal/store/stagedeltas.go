@@ -34,14 +34,11 @@ func (c admittedCommits) Get(_ context.Context, addr chunk.Addr) ([]byte, error)
 	if data, held, err := c.own(addr); held && err == nil {
 		return data, nil
 	}
-	if data, found := c.view.state.unflushed.Get(addr); found {
-		return slices.Clip(data), nil
-	}
-	data, err := c.view.unpack(addr, nil)
+	data, err := c.view.getStored(addr, nil)
 	if err != nil {
 		return nil, chunk.Missing(addr)
 	}
-	return data, nil
+	return slices.Clip(data), nil
 }
 
 func (c admittedCommits) GetPacked(addr chunk.Addr) (chunk.Packed, error) {

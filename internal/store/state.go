@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 	"github.com/relaychain/relaychain/internal/store/refs"
@@ -20,7 +21,7 @@ type state struct {
 	notes    map[string][]byte
 
 	// A chunk is in unflushed, or in flushed if it reached a pack after the last checkpoint, or in saved.Index.
-	unflushed index.Map[[]byte]
+	unflushed index.Map[unflushedChunk]
 	flushed   index.Map[index.Entry]
 	// sweep, if not nil, hides the chunks that a pass is removing.
 	sweep *index.Marks
@@ -60,6 +61,23 @@ type freshChunk struct {
 	// delta, if not nil, makes the chunk from base.
 	base  chunk.Addr
 	delta chunk.Delta
+	// A leaf that has a script has no Data. cost is that of its record.
+	script patch.Script
+	cost   uint8
+}
+
+// unflushedChunk is the bytes of a chunk, or of its script if it has a cost.
+type unflushedChunk struct {
+	bytes []byte
+	cost  uint8
+}
+
+// inMemory returns a chunk that has been made, and not yet flushed.
+func (st *state) inMemory(addr chunk.Addr) (data []byte, found bool) {
+	if c, found := st.unflushed.Get(addr); found && c.cost == 0 {
+		return c.bytes, true
+	}
+	return nil, false
 }
 
 // weight is roughly the memory that the step holds.
@@ -67,7 +85,7 @@ func (p *step) weight() int {
 	const stepOverhead, chunkOverhead = 384, 128
 	weight := stepOverhead + Record{p.Entry, p.Bundle}.weight()
 	for _, c := range p.fresh {
-		weight += chunkOverhead + len(c.Data)
+		weight += chunkOverhead + len(c.Data) + len(c.script)
 	}
 	for _, note := range p.Notes {
 		weight += len(note)
@@ -111,7 +129,11 @@ func (st *state) add(p *step) {
 
 func (st *state) addUnflushed(fresh []freshChunk) {
 	for _, c := range fresh {
-		st.unflushed.Add(c.Addr, c.Data)
+		if c.script != nil {
+			st.unflushed.Add(c.Addr, unflushedChunk{c.script, c.cost})
+		} else {
+			st.unflushed.Add(c.Addr, unflushedChunk{bytes: c.Data})
+		}
 	}
 }
 

@@ -187,12 +187,12 @@ func (sv *survivors) entries(ctx context.Context, run *index.Run) iter.Seq2[inde
 func (sv *survivors) move(ctx context.Context, entry index.Entry) (pack.Location, error) {
 	view := sv.pass.view
 	record, err := view.readEntry(entry, sv.pass.data[:])
-	if err != nil || record.IsDelta() && sv.pass.marks.Omits(record.Base) {
+	if dead := sv.pass.deadBases(record); err != nil || len(dead) > 0 {
 		whole, err := view.GetPacked(ctx, entry.Addr)
 		if err != nil {
 			return pack.Location{}, err
 		} else if record.IsDelta() {
-			return sv.put(entry.Addr, sv.rebase(entry, record.Base, whole))
+			return sv.put(entry.Addr, sv.rebase(entry, dead[0], whole))
 		}
 		record.Block = whole
 	}

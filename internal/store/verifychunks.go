@@ -162,7 +162,7 @@ func (c *chunkCheck) unpack(stored []byte, start uint32, entry index.Entry) (dat
 	}
 	record, err := pack.Decode(entry.Addr, entry.Location, stored[entry.Offset-start:][:entry.Length])
 	if err == nil {
-		data, _ = c.view.rebuild(record, nil, 0)
+		data, _ = c.view.rebuild(entry.Addr, record, nil, 0)
 	}
 	return data
 }

@@ -23,24 +23,29 @@ type wholeness struct {
 func (s *Store) checkWhole(
 	now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr,
 ) ([]freshChunk, error) {
-	return wholeness{store: s, now: now, shade: s.barrier.shade, addrs: &s.addrs}.check(chunks, edits, roots)
+	return wholeness{store: s, now: now, shade: s.barrier.shade, addrs: &s.addrs}.check(chunks, edits, nil, roots)
 }
 
-// check returns those of chunks that are new. It fails if a root, or a child of a new chunk, would still be absent
-// once they are stored.
+// check returns those of chunks and scripts that are new. It fails if a root, or a child of a new chunk, would still be
+// absent once they are stored, or if the source of a script is absent already.
 //
 // It looks addresses up in two batches, first the chunks and then their children. Each look-up costs a cache miss or
 // two, and in a batch those overlap.
-func (w wholeness) check(chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr) ([]freshChunk, error) {
+func (w wholeness) check(
+	chunks []chunk.Chunk, edits []chunk.Edit, scripts []freshChunk, roots []chunk.Addr,
+) ([]freshChunk, error) {
 	s := w.store
 	// unstored has the chunks and bases that the store lacks. The value is true once the chunk is in fresh.
-	unstored := make(map[chunk.Addr]bool, len(chunks))
+	unstored := make(map[chunk.Addr]bool, len(chunks)+len(scripts))
 	addrs := (*w.addrs)[:0]
 	for i, c := range chunks {
 		addrs = append(addrs, c.Addr)
 		if i < len(edits) && !edits[i].Base.IsZero() {
 			addrs = append(addrs, edits[i].Base)
 		}
+	}
+	for i := range scripts {
+		addrs = append(addrs, scripts[i].Addr)
 	}
 	addrs, err := w.unfound(addrs)
 	if err != nil {
@@ -50,7 +55,7 @@ func (w wholeness) check(chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk
 		unstored[addr] = false
 	}
 
-	fresh := make([]freshChunk, 0, len(chunks))
+	fresh := make([]freshChunk, 0, len(chunks)+len(scripts))
 	needed := append(addrs[:0], roots...)
 	for i, c := range chunks {
 		if taken, isNew := unstored[c.Addr]; taken || !isNew {
@@ -75,10 +80,19 @@ func (w wholeness) check(chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk
 			fresh[len(fresh)-1].base, fresh[len(fresh)-1].delta = edit.Base, edit.Delta
 		}
 	}
+	firstScript := len(fresh)
+	for _, c := range scripts {
+		if taken, isNew := unstored[c.Addr]; isNew && !taken {
+			unstored[c.Addr], fresh = true, append(fresh, c)
+		}
+	}
+	needed = slices.DeleteFunc(needed, func(addr chunk.Addr) bool { return unstored[addr] })
+	for i := firstScript; i < len(fresh); i++ {
+		needed = fresh[i].script.AppendSources(needed)
+	}
 	if cap(needed) <= manyAddrs {
 		*w.addrs = needed
 	}
-	needed = slices.DeleteFunc(needed, func(addr chunk.Addr) bool { return unstored[addr] })
 	return fresh, w.checkPresent(needed)
 }
 

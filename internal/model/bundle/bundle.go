@@ -25,6 +25,7 @@ const MaxSize = chunk.MaxSize + 4<<20
 //
 //	patched(1) length bytes        bytes is a patch; a bundle has one at most
 //	signposts(1) length bytes      bytes is the signposts of that patch, which it follows
+//	leaves(1) length bytes         bytes is the list of that patch's leaves, which follows its signposts
 //	whole(1) length bytes          bytes is a chunk.Packed
 //	delta(1) base(20) length bytes bytes is a chunk.Delta; only the logs of earlier releases have these
 //	record(1) length bytes         bytes is a chunk.Packed and its checksum, as a pack has them
@@ -38,6 +39,7 @@ const (
 	record    = 3
 	patched   = 4
 	signposts = 5
+	leaves    = 6
 )
 
 // Reference names a shipment that went ahead of an entry.
@@ -91,8 +93,8 @@ func (c *Contents) StoredBytes() (bytes int) {
 
 // DeclaredSize is the bytes that a long bundle says its chunks have. It is zero if they are few.
 func DeclaredSize(bundle []byte) int {
-	_, list, _ := splitOpenable(bundle)
-	return patch.DeclaredSize(list)
+	_, guide, _ := splitOpenable(bundle)
+	return patch.DeclaredSize(guide.Signposts)
 }
 
 // IsInline reports whether a bundle carries all its chunks itself, and refers to no shipment. It unpacks nothing.
@@ -100,7 +102,7 @@ func IsInline(bundle []byte) bool {
 	r := codec.NewReader(bundle[min(len(bundle), 1):]) // without the version
 	for r.More() {
 		switch r.Byte() {
-		case whole, patched, signposts:
+		case whole, patched, signposts, leaves:
 		case delta:
 			var base chunk.Addr
 			r.Fill(base[:])

@@ -1,11 +1,13 @@
 package bundle
 
 import (
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/patch"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // openableBytes is the patch of a dozen scattered rows. A shorter one unpacks in well under a millisecond.
@@ -20,10 +22,40 @@ func withSignposts(made, list []byte) []byte {
 	return codec.AppendBytes(append(bundle, signposts), list)
 }
 
-func splitOpenable(bundle []byte) (made, list []byte, ok bool) {
+func splitOpenable(bundle []byte) (made []byte, guide patch.Guide, ok bool) {
 	r := codec.NewReader(bundle)
 	gotVersion, first, made, second, list := r.Byte(), r.Byte(), r.Bytes(), r.Byte(), r.Bytes()
-	return made, list, gotVersion == version && first == patched && second == signposts && r.Close() == nil
+	guide.Signposts, ok = list, gotVersion == version && first == patched && second == signposts
+	if ok && r.More() {
+		ok, guide.Leaves = r.Byte() == leaves, r.Bytes()
+	}
+	return made, guide, ok && r.Close() == nil
+}
+
+// NameLeaves adds the addresses of its leaves to a bundle of one patch, if it has enough of them. It returns any other as
+// it is. contents is what the bundle unpacks to.
+func NameLeaves(bundle []byte, contents *Contents) ([]byte, error) {
+	made, _, ok := splitOpenable(bundle)
+	if !ok {
+		if made = shortPatch(bundle); made == nil {
+			return bundle, nil
+		}
+	}
+	list, named, err := patch.NameLeaves(made, patch.Result{Chunks: contents.Chunks, Edits: contents.Edits})
+	if named == nil {
+		return bundle, err
+	}
+	return codec.AppendBytes(append(withSignposts(made, list), leaves), named), nil
+}
+
+// Sum is what an entry says of its bundle. It is zero unless that names its leaves, since the hash of the commit proves all
+// that is made at once.
+func Sum(bundle []byte) (sum reflog.BundleSum) {
+	if _, guide, ok := splitOpenable(bundle); ok && len(guide.Leaves) > 0 {
+		hash := sha256.Sum256(bundle)
+		copy(sum[:], hash[:])
+	}
+	return sum
 }
 
 // IsWorthOpening reports whether a bundle is meant for Open. It then consists of one long patch and its signposts.
@@ -46,12 +78,14 @@ func shortPatch(bundle []byte) []byte {
 func IsShort(bundle []byte) bool { return shortPatch(bundle) != nil }
 
 // Open is Unpack for a reader that needs some of the chunks before the others. See patch.Open.
-func Open(format chunk.Format, old chunk.Getter, bundle []byte) (opening *patch.Opening, err error) {
+// It keeps the scripts of the leaves only if the bundle has the given sum, which may be zero.
+func Open(format chunk.Format, old chunk.Getter, bundle []byte, sum reflog.BundleSum) (opening *patch.Opening, err error) {
 	err = codec.ErrMalformed
-	if made, list, ok := splitOpenable(bundle); ok {
-		opening, err = patch.Open(format, old, made, list)
+	if made, guide, ok := splitOpenable(bundle); ok {
+		guide.KeepScripts = sum != reflog.BundleSum{} && sum == Sum(bundle)
+		opening, err = patch.Open(format, old, made, guide)
 	} else if made := shortPatch(bundle); made != nil {
-		opening, err = patch.Open(format, old, made, nil)
+		opening, err = patch.Open(format, old, made, patch.Guide{})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open bundle: %w", err)

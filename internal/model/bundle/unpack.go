@@ -79,7 +79,7 @@ func (u *unpacker) readItem(r *codec.Reader, bundleSize int) error {
 			u.patch = r.Bytes()
 			return nil
 		}
-	case signposts:
+	case signposts, leaves:
 		if r.Bytes(); u.patch != nil { // otherwise it is a patch with a wrong bit
 			return nil
 		}

@@ -17,6 +17,8 @@ type Result struct {
 	Edits  []chunk.Edit
 	// Signposts are for Open. Only MakeAndCheck sets them.
 	Signposts []byte
+	// Leaves are not among the Chunks. Only an Opening that keeps scripts has any.
+	Leaves []Leaf
 }
 
 // Apply makes and hashes the chunks of a patch, which may be any bytes. It leaves out those that need a source that old
@@ -45,6 +47,8 @@ type applier struct {
 	old     chunk.Getter
 	budget  *Budget
 	missing atomic.Pointer[error]
+	// scripts is nil unless named leaves are left unmade. It has that of each item whose sources have been found.
+	scripts []Script
 }
 
 func newApplier(format chunk.Format, old chunk.Getter, patch []byte, budget *Budget) (*applier, error) {
@@ -87,12 +91,18 @@ func (a *applier) load(ctx context.Context, w *workshop, s *source) ([]byte, err
 	return p.data, p.err
 }
 
-func (a *applier) read(ctx context.Context, w *workshop, s *source) (data []byte, err error) {
+// locate sets the address of a source, unless a chunk on the way to it is missing.
+func (a *applier) locate(ctx context.Context, w *workshop, s *source) (found bool, err error) {
 	if s.depth > 0 {
 		_, err = a.load(ctx, w, &a.sources[s.parent])
 	}
-	if found, notFound := a.find(s); !found || err != nil {
-		return nil, cmp.Or(err, notFound)
+	found, notFound := a.find(s)
+	return found && err == nil, cmp.Or(err, notFound)
+}
+
+func (a *applier) read(ctx context.Context, w *workshop, s *source) (data []byte, err error) {
+	if found, err := a.locate(ctx, w, s); !found {
+		return nil, err
 	}
 	if s.asParent != nil {
 		data, err = chunk.GetInto(ctx, a.old, s.addr, nil)
@@ -109,6 +119,12 @@ func (a *applier) read(ctx context.Context, w *workshop, s *source) (data []byte
 func (a *applier) makeChunks(ctx context.Context, w *workshop, items []int32) error {
 	made, places := make([]chunk.Chunk, 0, len(items)), make([]int32, 0, together)
 	for _, i := range items {
+		if a.keepsScript(i) {
+			if err := a.keepScript(ctx, w, i); err != nil {
+				return err
+			}
+			continue
+		}
 		data, err := a.makeChunk(ctx, w, i)
 		if err != nil {
 			return err
@@ -127,6 +143,25 @@ func (a *applier) makeChunks(ctx context.Context, w *workshop, items []int32) er
 		c.Data = made[n].Data
 	}
 	return nil
+}
+
+func (a *applier) keepsScript(i int32) bool { return a.scripts != nil && a.items[i].isNamedLeaf }
+
+// keepScript finds the sources of a leaf, and reads only one in which others are found.
+func (a *applier) keepScript(ctx context.Context, w *workshop, i int32) error {
+	it := &a.items[i]
+	sources := a.sources[it.firstSource:it.endSource]
+	for n := range sources {
+		if s := &sources[n]; s.asParent != nil {
+			if data, err := a.load(ctx, w, s); data == nil || err != nil {
+				return err
+			}
+		} else if found, err := a.locate(ctx, w, s); !found {
+			return err
+		}
+	}
+	a.scripts[i] = newScript(sources, it.script)
+	return a.budget.Make(len(a.scripts[i]))
 }
 
 // makeChunk also sets the item's edit. It returns nil if something that the item needs is missing.
@@ -158,13 +193,20 @@ func (a *applier) makeChunk(ctx context.Context, w *workshop, i int32) (_ []byte
 // result is for when all items have been tried.
 func (a *applier) result() (made Result, _ error) {
 	missing := a.missing.Load()
-	if missing == nil {
+	if missing == nil && a.scripts == nil {
 		return a.Result, nil
 	}
+	made.Chunks, made.Edits = make([]chunk.Chunk, 0, len(a.Chunks)), make([]chunk.Edit, 0, len(a.Chunks))
+	made.Leaves = make([]Leaf, 0, len(a.scripts))
 	for i, c := range a.Chunks {
 		if c.Data != nil {
 			made.Chunks, made.Edits = append(made.Chunks, c), append(made.Edits, a.Edits[i])
+		} else if a.scripts != nil && a.scripts[i] != nil {
+			made.Leaves = append(made.Leaves, Leaf{c.Addr, a.scripts[i]})
 		}
+	}
+	if missing == nil {
+		return made, nil
 	}
 	return made, *missing
 }

@@ -21,6 +21,8 @@ type Opening struct {
 	latest, demands atomic.Int32
 	// known finds the items that have a signpost, or have been made.
 	known itemPlaces
+	// finished is what Finish returns.
+	finished func() (Result, error)
 }
 
 // batch is items that link only to each other and to signposts. It has enough of them to fill the lanes of the hash.
@@ -36,15 +38,26 @@ const leastBatch = 24
 // While a reader waits for a batch, a core takes only hastyGroup of its items at a time.
 const hastyGroup = 8
 
-// Open reads a patch and its signposts, which may be any bytes, and makes the chunks at its top. Those who ask for a
+// Guide says which addresses the items of a patch have.
+type Guide struct {
+	Signposts, Leaves []byte
+	// KeepScripts leaves the Leaves unmade. Otherwise they are so many more signposts.
+	KeepScripts bool
+}
+
+// Open reads a patch and its guide, which may be any bytes, and makes the chunks at its top. Those who ask for a
 // chunk share the work, so nothing interrupts it: old must be safe for concurrent use, and wait for no other node.
-func Open(format chunk.Format, old chunk.Getter, patch, signposts []byte) (*Opening, error) {
+func Open(format chunk.Format, old chunk.Getter, patch []byte, guide Guide) (*Opening, error) {
 	a, err := newApplier(format, old, patch, &Budget{})
 	if err != nil {
 		return nil, err
 	}
 	o := &Opening{applier: a, known: newItemPlaces(a.Chunks)}
-	if err := cmp.Or(readSignposts(signposts, a.Chunks), o.divide()); err != nil {
+	o.finished = sync.OnceValues(a.result)
+	if guide.KeepScripts {
+		a.scripts = make([]Script, len(a.items))
+	}
+	if err := cmp.Or(readSignposts(guide.Signposts, a.Chunks), a.readLeaves(guide.Leaves), o.divide()); err != nil {
 		return nil, err
 	}
 	o.batches[0].begun.Store(true)
@@ -55,7 +68,9 @@ func (o *Opening) divide() error {
 	o.batches, o.batchOf = []*batch{{}}, make([]int32, len(o.items))
 	placed := make([]bool, len(o.items))
 	for i := range o.items {
-		if !o.Chunks[i].Addr.IsZero() {
+		if o.keepsScript(int32(i)) { // which takes so little that it goes with its parent
+			o.known.add(int32(i))
+		} else if !o.Chunks[i].Addr.IsZero() {
 			if len(o.batches) == 1 || len(o.batches[len(o.batches)-1].items) >= leastBatch {
 				o.batches = append(o.batches, &batch{items: make([]int32, 0, 2*leastBatch)})
 			}
@@ -90,11 +105,11 @@ func (o *Opening) make(b *batch, groupSize int) error {
 // children of each chunk that Get has given, but for some that have other parents too.
 func (o *Opening) Expects(addr chunk.Addr) bool { return o.known.of(&addr) >= 0 }
 
-// Get returns a chunk if it is expected and can be made, and otherwise nil.
-func (o *Opening) Get(addr chunk.Addr) []byte {
+// Get returns a chunk if it is expected and can be made, or in its place the script of a leaf that is left unmade.
+func (o *Opening) Get(addr chunk.Addr) ([]byte, Script) {
 	item := o.known.of(&addr)
 	if item < 0 {
-		return nil
+		return nil, nil
 	}
 	b := o.batches[o.batchOf[item]]
 	if b.claim() {
@@ -102,7 +117,10 @@ func (o *Opening) Get(addr chunk.Addr) []byte {
 		o.demands.Add(1)
 	}
 	_ = o.make(b, hastyGroup) // Finish reports it
-	return o.Chunks[item].Data
+	if o.keepsScript(item) {
+		return nil, o.scripts[item]
+	}
+	return o.Chunks[item].Data, nil
 }
 
 // Demands counts the times that Get has had to make chunks. A reader of one row needs about one for each level.
@@ -134,5 +152,5 @@ func (o *Opening) Finish() (_ Result, err error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return o.result()
+	return o.finished()
 }

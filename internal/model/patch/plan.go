@@ -24,6 +24,8 @@ type plannedItem struct {
 	firstSource, endSource int32
 	// height is above that of each item to which this one links.
 	height int32
+	// isNamedLeaf says that the list of leaves has the item.
+	isNamedLeaf bool
 }
 
 type source struct {

@@ -88,11 +88,15 @@ func newWorkshop(format chunk.Format) *workshop {
 
 // read returns a chunk that is valid until the next call, or if it is then added to sources, for as long as they are.
 func (w *workshop) read(ctx context.Context, old chunk.Getter, addr chunk.Addr) ([]byte, error) {
+	return chunk.GetInto(ctx, old, addr, w.nextBuffer())
+}
+
+func (w *workshop) nextBuffer() []byte {
 	buf := &w.buffers[len(w.sources)]
 	if *buf == nil {
 		*buf = make([]byte, 0, ordinarySize)
 	}
-	return chunk.GetInto(ctx, old, addr, *buf)
+	return *buf
 }
 
 // row is the entries of some nodes, numbered through.

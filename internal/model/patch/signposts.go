@@ -26,23 +26,33 @@ const (
 )
 
 // signposts returns those for the plan's chunks. A patch of few and small ones has none.
-func (p *plan) signposts(chunks []chunk.Chunk) (signposts []byte) {
-	size := 0
+func (p *plan) signposts(chunks []chunk.Chunk) []byte {
+	if len(chunks) <= mostNeeded && sizeOf(chunks) <= mostUndeclared {
+		return nil
+	}
+	return p.signpostsWithSize(chunks)
+}
+
+func (p *plan) signpostsWithSize(chunks []chunk.Chunk) []byte {
+	return appendAddrs(binary.AppendUvarint(nil, uint64(sizeOf(chunks))), p.chooseSignposts(), chunks)
+}
+
+func sizeOf(chunks []chunk.Chunk) (size int) {
 	for _, c := range chunks {
 		size += len(c.Data)
 	}
-	if len(chunks) <= mostNeeded && size <= mostUndeclared {
-		return nil
-	}
-	signposts = binary.AppendUvarint(nil, uint64(size))
+	return size
+}
+
+func appendAddrs(list []byte, chosen []bool, chunks []chunk.Chunk) []byte {
 	next := 0
-	for i, chosen := range p.chooseSignposts() {
-		if chosen {
-			signposts = append(binary.AppendUvarint(signposts, uint64(i-next)), chunks[i].Addr[:]...)
+	for i := range chosen {
+		if chosen[i] {
+			list = append(binary.AppendUvarint(list, uint64(i-next)), chunks[i].Addr[:]...)
 			next = i + 1
 		}
 	}
-	return signposts
+	return list
 }
 
 // DeclaredSize is what signposts say that the chunks of their patch take.
@@ -55,8 +65,10 @@ func (p *plan) chooseSignposts() []bool {
 	chosen, parents := make([]bool, len(p.items)), make([]int32, len(p.items))
 	for i := range p.items {
 		for _, link := range p.items[i].links {
-			chosen[link] = chosen[link] || parents[link] != 0 && parents[link] != int32(i+1)
-			parents[link] = int32(i + 1)
+			if !p.items[link].isNamedLeaf {
+				chosen[link] = chosen[link] || parents[link] != 0 && parents[link] != int32(i+1)
+				parents[link] = int32(i + 1)
+			}
 		}
 	}
 	// weights[i] counts the items that are made for the sake of item i, with itself.
@@ -65,7 +77,7 @@ func (p *plan) chooseSignposts() []bool {
 	for i := len(p.items) - 1; i >= 0; i-- {
 		children, weights[i] = children[:0], 1
 		for _, link := range p.items[i].links {
-			if chosen[link] = chosen[link] || weights[link] >= alwaysSpared; !chosen[link] {
+			if chosen[link] = chosen[link] || weights[link] >= alwaysSpared; !chosen[link] && !p.items[link].isNamedLeaf {
 				children, weights[i] = append(children, link), weights[i]+weights[link]
 			}
 		}
@@ -85,13 +97,19 @@ func readSignposts(signposts []byte, chunks []chunk.Chunk) error {
 	if r.More() {
 		r.Uvarint()
 	}
-	for r.More() {
+	return readAddrs(r, chunks, func(int) {})
+}
+
+// readAddrs undoes appendAddrs, and calls found with each item whose address it has set.
+func readAddrs(r *codec.Reader, chunks []chunk.Chunk, found func(item int)) error {
+	for i := 0; r.More(); i++ {
 		passed := r.Uvarint()
-		if passed >= uint64(len(chunks)) {
+		if passed >= uint64(len(chunks)-i) {
 			return codec.ErrMalformed
 		}
-		r.Fill(chunks[passed].Addr[:])
-		chunks = chunks[passed+1:]
+		i += int(passed)
+		r.Fill(chunks[i].Addr[:])
+		found(i)
 	}
 	return r.Close()
 }

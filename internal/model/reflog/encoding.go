@@ -13,14 +13,14 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	[earlier later] [position minus ordered-from] [locks]
+//	[earlier later] [position minus ordered-from] [locks] [bundle-sum(20)]
 //	[user] count change... [count lost(20)... [lost-since]] [signature(64)] MAC(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
 // An entry has a user if its version is 2 or 3. Version 3 is for an epoch that starts at its own number, and has the
-// position of the entry before that in the place of epoch-start. The bits withMargin, withOrder and withLocks of the
-// version say that it has those fields. A margin is in nanoseconds. Only the length shows a signature, so that a
+// position of the entry before that in the place of epoch-start. The bits withMargin, withOrder, withLocks and
+// withSum of the version say that it has those fields. A margin is in nanoseconds. Only the length shows a signature, so that a
 // write which is replayed after an upgrade keeps its hash.
 const (
 	versionPlain  = 1
@@ -29,6 +29,7 @@ const (
 	withMargin    = 0x80
 	withOrder     = 0x20
 	withLocks     = 0x40
+	withSum       = 0x10
 	minChangeSize = 6 + chunk.AddrSize
 )
 
@@ -72,6 +73,10 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 		b[0] |= withLocks
 		b = binary.AppendUvarint(b, e.Locks)
 	}
+	if e.BundleSum != (BundleSum{}) {
+		b[0] |= withSum
+		b = append(b, e.BundleSum[:]...)
+	}
 	if version != versionPlain {
 		b = codec.AppendBytes(b, e.User)
 	}
@@ -96,7 +101,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 func Decode(data []byte) (*Entry, error) {
 	r := codec.NewReader(data)
 	first := r.Byte()
-	version := first &^ (withMargin | withOrder | withLocks)
+	version := first &^ (withMargin | withOrder | withLocks | withSum)
 	if version < versionPlain || version > versionOfLeap {
 		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d",
 			version, versionOfLeap)
@@ -125,6 +130,9 @@ func Decode(data []byte) (*Entry, error) {
 	}
 	if first&withLocks != 0 {
 		e.Locks = r.Uvarint()
+	}
+	if first&withSum != 0 {
+		r.Fill(e.BundleSum[:])
 	}
 	if version != versionPlain {
 		e.User = string(r.Bytes())

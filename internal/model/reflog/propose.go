@@ -99,6 +99,7 @@ type Proposal struct {
 	Locks       uint64
 	Margin      Margin
 	OrderedFrom Position
+	BundleSum   BundleSum
 	// Fencing is checked by the primary, and is no part of the entry.
 	Fencing Fencing
 }
@@ -194,7 +195,7 @@ func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 		return nil, err
 	}
 	entry := &Entry{Mark: Mark{Epoch: head.Epoch}, Request: p.Request, User: p.Author.Name, Changes: changes}
-	entry.Locks, entry.Margin, entry.OrderedFrom = p.Locks, p.Margin, p.OrderedFrom
+	entry.Locks, entry.Margin, entry.OrderedFrom, entry.BundleSum = p.Locks, p.Margin, p.OrderedFrom, p.BundleSum
 	entry.finish(head, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {
 		return nil, fmt.Errorf("%w: %d changes in %d bytes; the limits are %d and %d",

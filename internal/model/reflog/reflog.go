@@ -162,6 +162,8 @@ type Entry struct {
 	Request     RequestID
 	// Locks is a filter of the rows that the writer had locked. Only SQL reads it.
 	Locks uint64
+	// BundleSum, unless it is zero, vouches for the bundle of the entry's record.
+	BundleSum BundleSum
 	// User made the changes. It is empty if the cluster itself did, and in the entries of earlier releases.
 	User    string
 	Changes []Change
@@ -173,6 +175,9 @@ type Entry struct {
 	encoded  []byte
 	isSigned bool
 }
+
+// BundleSum is a hash of a bundle. A follower stores leaves that it has not made only on the word of the primaries.
+type BundleSum [20]byte
 
 // Event is what the change feed shows: an entry, or a resync that skipped from After to Position.
 // A resync has the changes that the jump implied; a ref with a new incarnation has a Delete and then a Create.

@@ -289,7 +289,9 @@ func (m *Machine) Next(view *store.View, w *command.Write) (*reflog.Entry, error
 	if err != nil {
 		return nil, err
 	}
-	return policy.Next(view.Head(), view, w.Proposal, w.Time)
+	proposal := *w.Proposal
+	proposal.BundleSum = bundle.Sum(w.Bundle)
+	return policy.Next(view.Head(), view, &proposal, w.Time)
 }
 
 // IsRefusal reports whether every voter gets this error for the command. Any other error is this voter's own.

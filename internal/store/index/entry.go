@@ -15,6 +15,7 @@ const EntrySize = 32
 
 const (
 	lengthMask = 1<<25 - 1
+	costShift  = 25
 	leafFlag   = 1 << 31
 	mendedFlag = 1 << 30
 	deltaFlag  = 1 << 29
@@ -32,7 +33,7 @@ type Entry struct {
 
 // Append encodes e.
 func (e Entry) Append(dst []byte) []byte {
-	word := e.Length
+	word := e.Length | uint32(e.Cost)<<costShift
 	if e.Leaf {
 		word |= leafFlag
 	}
@@ -54,7 +55,7 @@ func DecodeEntry(b []byte) Entry {
 		Location: pack.Location{
 			Pack: binary.LittleEndian.Uint32(b[20:]), Offset: binary.LittleEndian.Uint32(b[24:]),
 			Length:  word & lengthMask,
-			IsDelta: word&deltaFlag != 0,
+			IsDelta: word&deltaFlag != 0, Cost: uint8(word >> costShift & pack.MaxCost),
 		},
 		Leaf: word&leafFlag != 0, Mended: word&mendedFlag != 0,
 	}

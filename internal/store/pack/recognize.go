@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
@@ -19,7 +20,14 @@ type Recognizer struct {
 func (r Recognizer) Recognize(rest []byte) (_ chunk.Addr, _ Location, found bool) {
 	if end := blockLength(rest, false); end > 0 {
 		if data, err := chunk.Packed(rest[:end]).Unpack(nil); err == nil {
-			if addr, at, found := r.confirm(rest, end, data, false); found {
+			if addr, at, found := r.confirm(rest, end, data, Location{}); found {
+				return addr, at, true
+			}
+		}
+	}
+	if script := patch.ScriptAt(rest); script != nil {
+		if data, err := script.Run(r.Format, r.source, nil); err == nil {
+			if addr, at, found := r.confirm(rest, len(script), data, Location{IsDelta: true, Cost: MaxCost}); found {
 				return addr, at, true
 			}
 		}
@@ -36,12 +44,20 @@ func (r Recognizer) Recognize(rest []byte) (_ chunk.Addr, _ Location, found bool
 	if err != nil {
 		return chunk.Addr{}, Location{}, false
 	}
-	return r.confirm(rest, chunk.AddrSize+len(block), data, true)
+	return r.confirm(rest, chunk.AddrSize+len(block), data, Location{IsDelta: true})
+}
+
+func (r Recognizer) source(addr chunk.Addr, _ []byte) ([]byte, error) {
+	if data := r.Base(addr); data != nil {
+		return data, nil
+	}
+	return nil, chunk.Missing(addr)
 }
 
 // confirm checks the checksum at rest[end:].
-func (r Recognizer) confirm(rest []byte, end int, data []byte, isDelta bool) (chunk.Addr, Location, bool) {
-	addr, at := r.Format.Hash(data), Location{Length: uint32(end + checksumSize), IsDelta: isDelta}
+func (r Recognizer) confirm(rest []byte, end int, data []byte, at Location) (chunk.Addr, Location, bool) {
+	addr := r.Format.Hash(data)
+	at.Length = uint32(end + checksumSize)
 	return addr, at, int(at.Length) <= len(rest) && binary.LittleEndian.Uint32(rest[end:]) == files.Checksum(seed(addr, at), rest[:end])
 }
 
