@@ -49,6 +49,7 @@ func main() {
 	src := must(store.Open(store.Options{Dir: *root + "/d/relaychain/primary-1/data", ReadOnly: true, Format: serial.Format{}}))
 	st := must(store.Open(store.Options{Dir: dir, Cluster: src.Cluster(), Format: serial.Format{}, KeepHistory: true, SyncInterval: time.Second, RecentBytes: *recent << 20}))
 	records := must(src.Records(st.Head().Position, 1<<30))
+	kinds := map[string][2]int{}
 	var sizes [][3]int
 	if *lazy > 0 {
 		for i := range records {
@@ -58,11 +59,27 @@ func main() {
 			if len(c.Chunks) <= *lazy {
 				r.Bundle = must(bundle.NameLeaves(r.Bundle, &c))
 			}
+			if *stats && bundle.IsWorthOpening(r.Bundle) {
+				o := must(bundle.Open(serial.Format{}, src, r.Bundle, bundle.Sum(r.Bundle)))
+				m := must(o.Finish())
+				kinds["named"] = [2]int{kinds["named"][0] + len(m.Leaves), 0}
+				for i, c := range m.Chunks {
+					var n chunk.Node
+					k := fmt.Sprint(serial.KindOf(c.Data), m.Edits[i].IsLeaf, m.Edits[i].Base.IsZero())
+					if (serial.Format{}).OpenNode(&n, c.Data) {
+						k += fmt.Sprint(" level ", n.Level)
+					}
+					kinds[k] = [2]int{kinds[k][0] + 1, kinds[k][1] + len(c.Data)}
+				}
+			}
 			r.Entry.BundleSum = bundle.Sum(r.Bundle)
 			sizes = append(sizes, [3]int{len(c.Chunks), before, len(r.Bundle)})
 		}
 	}
 	if *stats {
+		for k, v := range kinds {
+			fmt.Println(k, v)
+		}
 		for lo, hi := 0, 16; lo < 20000; lo, hi = hi, hi*2 {
 			var n, c, b, a int
 			for _, s := range sizes {
