@@ -116,6 +116,9 @@ func (st *stage) pack(ctx context.Context, w *command.Write) (err error) {
 // packRecord leaves w.Unpacked nil if the chunks need a shipment. Finding that out may take as long as packing them.
 func (st *stage) packRecord(ctx context.Context, commit bundle.Commit, w *command.Write) (err error) {
 	if !st.outgrown || len(st.shipped) > 0 {
+		if len(st.shipped) == 0 {
+			commit.Rush = &st.writer.rush
+		}
 		w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx)
 		st.outgrown = err == nil && w.Unpacked == nil
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -94,6 +95,8 @@ type origin struct {
 	replaces map[chunk.Addr]chunk.Addr
 	// mayLack is set by a test that leaves gaps in its store. In any other, the store's word for a gap is not taken.
 	mayLack bool
+	// namesLeaves gives each move of a branch a real bundle, for which its entry vouches.
+	namesLeaves bool
 }
 
 func newOrigin(seed uint64) *origin {
@@ -114,12 +117,20 @@ func (o *origin) set(t testing.TB, ref reflog.Ref, target chunk.Addr) Record {
 	proposal := &reflog.Proposal{Database: ref.Database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{
 		{Name: ref.Name, Expect: o.refs[ref], Target: target, Force: forced},
 	}}
+	var named []byte
+	if old := o.refs[ref].Target; o.namesLeaves && !old.IsZero() && !target.IsZero() {
+		named = o.namedBundle(t, old, target)
+		proposal.BundleSum = bundle.Sum(named)
+	}
 	entry, err := reflog.Next(o.head(), o.refs, proposal, time.Unix(1e9, 0))
 	require.NoError(t, err)
 	head, err := o.head().Extend(entry, o.refs)
 	require.NoError(t, err)
 	o.refs.apply(entry.Changes)
 	record := Record{Entry: entry, Bundle: []byte("bundle of " + head.Hash.String())}
+	if named != nil {
+		record.Bundle = named
+	}
 	o.heads, o.records = append(o.heads, head), append(o.records, record)
 	return record
 }

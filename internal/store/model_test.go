@@ -69,6 +69,8 @@ type model struct {
 	scatters bool
 	// showsFirst makes most entries come with bundles, which the store opens in the background.
 	showsFirst bool
+	// keptScripts counts the entries that came with their leaves named.
+	keptScripts int
 
 	// intercepting is held for each operation, as an admission writes two files at once.
 	intercepting sync.Mutex
@@ -148,7 +150,7 @@ func (m *model) tolerate(err error) bool {
 }
 
 func (m *model) step() {
-	if m.gaps && m.random.IntN(25) == 0 {
+	if m.gaps && !m.origin.namesLeaves && m.random.IntN(25) == 0 {
 		m.keepAtRandom()
 	}
 	for m.gaps && m.random.IntN(5) < 2 {
@@ -208,6 +210,11 @@ func (m *model) someRoot() chunk.Addr {
 
 func (m *model) extendOrigin() {
 	ref := reflog.Ref{Database: "db" + strconv.Itoa(m.random.IntN(2)), Name: "b" + strconv.Itoa(m.random.IntN(8))}
+	if m.origin.namesLeaves {
+		if ref.Name = "b1"; m.rewriteBranch(ref) {
+			return
+		}
+	}
 	target := m.someRoot()
 	if was := m.origin.refs[ref]; was.Exists() && (was.Target == target || m.random.IntN(3) == 0) {
 		target = chunk.Addr{}
@@ -224,7 +231,7 @@ func (m *model) applyNext() {
 	if reflect.DeepEqual(m.Head(), m.origin.head()) {
 		m.extendOrigin()
 	}
-	if m.showsFirst && m.showNext() {
+	if m.showScripts() || m.showsFirst && m.showNext() {
 		return
 	}
 	record := m.origin.records[m.Head().Position]

@@ -77,7 +77,7 @@ func shortPatch(bundle []byte) []byte {
 // IsShort reports whether a bundle is the patch of a few rows.
 func IsShort(bundle []byte) bool { return shortPatch(bundle) != nil }
 
-// Open is Unpack for a reader that needs some of the chunks before the others. See patch.Open.
+// Open is Unpack for a reader that needs some of the chunks before the others: see patch.Open.
 // It keeps the scripts of the leaves only if the bundle has the given sum, which may be zero.
 func Open(format chunk.Format, old chunk.Getter, bundle []byte, sum reflog.BundleSum) (opening *patch.Opening, err error) {
 	err = codec.ErrMalformed

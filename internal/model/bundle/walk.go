@@ -32,6 +32,8 @@ type Commit struct {
 	Lineage func(chunk.Addr) *chunk.Lineage
 	// LongRecord lets more fit in a record, for voters that are far from each other.
 	LongRecord bool
+	// Rush, which may be nil, counts the bundles of records, and says which of them name their leaves.
+	Rush *Rush
 
 	// asRecords gives whole chunks their checksums, so that a receiver can store them as they come.
 	asRecords bool

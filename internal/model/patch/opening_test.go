@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/patch"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 type countingFormat struct {
@@ -37,12 +38,12 @@ func scatter(t testing.TB, count, edited int) change {
 func TestAReaderOfAnOpeningMakesLittleBesideItsPath(t *testing.T) {
 	c, counting := scatter(t, 100_000, 1500), &countingFormat{Format: format}
 	old, packed := c.before(t), c.pack(t)
-	opening, err := bundle.Open(counting, old, packed)
+	opening, err := bundle.Open(counting, old, packed, reflog.BundleSum{})
 	require.NoError(t, err)
 	descend := func() {
 		var node chunk.Node
 		for addr := c.to; old[addr] == nil; {
-			data := opening.Get(addr)
+			data, _ := opening.Get(addr)
 			children, _ := format.Children(nil, data)
 			if !assert.Equal(t, c.all[addr], data) || !format.OpenNode(&node, data) || node.Level == 0 {
 				return
@@ -72,15 +73,20 @@ func FuzzOpen(f *testing.F) {
 	c := scatter(f, 20_000, 100)
 	r := codec.NewReader(c.pack(f)[2:])
 	made, _, signposts := r.Bytes(), r.Byte(), r.Bytes()
-	f.Add(made, signposts)
-	f.Add(made, []byte{})
-	f.Fuzz(func(t *testing.T, data, signposts []byte) {
-		opening, err := patch.Open(format, c.all, data, signposts)
+	f.Add(made, signposts, []byte{}, false)
+	f.Add(made, []byte{}, []byte{}, false)
+	named, _ := c.named(f)
+	r = codec.NewReader(named[2:])
+	_, _, signposts, _, leaves := r.Bytes(), r.Byte(), r.Bytes(), r.Byte(), r.Bytes()
+	f.Add(made, signposts, leaves, false)
+	f.Add(made, signposts, leaves, true)
+	f.Fuzz(func(t *testing.T, data, signposts, leaves []byte, keep bool) {
+		opening, err := patch.Open(format, c.all, data, patch.Guide{Signposts: signposts, Leaves: leaves, KeepScripts: keep})
 		if err != nil {
 			return
 		}
 		for _, want := range c.made {
-			if got := opening.Get(want.Addr); got != nil {
+			if got, _ := opening.Get(want.Addr); got != nil {
 				require.Equal(t, want.Data, got)
 			}
 		}

@@ -95,7 +95,7 @@ type Proposal struct {
 	// proposals from releases that allowed this, so that replaying an old Raft log gives the same entries as it did
 	// then.
 	AllowTwins bool
-	// These go into the entry as they are. The primary sets the last two.
+	// These go into the entry as they are. The primary sets the last three.
 	Locks       uint64
 	Margin      Margin
 	OrderedFrom Position
