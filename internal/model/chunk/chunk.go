@@ -83,7 +83,7 @@ type Getter interface {
 	Get(ctx context.Context, addr Addr) ([]byte, error)
 }
 
-// Filler is a Getter that can use the capacity of buf for its result.
+// Filler is a Getter that can use the capacity of buf for its result, which then begins where buf does.
 type Filler interface {
 	GetInto(ctx context.Context, addr Addr, buf []byte) ([]byte, error)
 }

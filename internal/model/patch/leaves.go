@@ -109,7 +109,7 @@ func (s Script) AppendSources(dst []chunk.Addr) []chunk.Addr {
 	return dst
 }
 
-// Run follows a script, which may be any bytes. It uses buf if the result fits, and does not hash that. read may use the
+// Run follows a script, which may be any bytes. It does not hash the result, which begins buf if it fits. read may use the
 // capacity of the buffer that it is given.
 func (s Script) Run(format chunk.Format, read func(chunk.Addr, []byte) ([]byte, error), buf []byte) ([]byte, error) {
 	sources, own, length := s.split()
@@ -128,6 +128,8 @@ func (s Script) Run(format chunk.Format, read func(chunk.Addr, []byte) ([]byte, 
 	data, ok := w.run(buf, own, nil)
 	if !ok {
 		return nil, codec.ErrMalformed
+	} else if len(data) <= cap(buf) { // a node is encoded from the end of its buffer
+		data = append(buf[:0], data...)
 	}
 	return data, nil
 }

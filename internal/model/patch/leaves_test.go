@@ -45,10 +45,11 @@ func TestNamedLeavesNeedNoSourceUntilTheyAreMade(t *testing.T) {
 	made := opened(t, old, packed, bundle.Sum(packed))
 	require.Greater(t, len(made.Leaves), len(made.Chunks)/2)
 	require.Len(t, contents.Chunks, len(made.Chunks)+len(made.Leaves))
-	mostSources := 0
+	mostSources, buf := 0, make([]byte, 64<<10)
 	for _, leaf := range made.Leaves {
-		data, err := leaf.Script.Run(format, old.read, nil)
+		data, err := leaf.Script.Run(format, old.read, buf[:0])
 		require.NoError(t, err)
+		require.Same(t, &buf[0], &data[0], "a query puts its next chunk behind this one")
 		require.Equal(t, c.all[leaf.Addr], data)
 		children, err := format.Children(nil, data)
 		require.NoError(t, err)
