@@ -45,8 +45,12 @@ func openStore(t testing.TB, role status.Role) *store.Store {
 }
 
 func openStoreAs(t testing.TB, keepHistory, isArchive bool) *store.Store {
+	return openStoreWith(t, chunktest.Format{}, keepHistory, isArchive)
+}
+
+func openStoreWith(t testing.TB, format chunk.Format, keepHistory, isArchive bool) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: t.TempDir(), Cluster: "test", Format: chunktest.Format{}, KeepHistory: keepHistory,
+		Dir: t.TempDir(), Cluster: "test", Format: format, KeepHistory: keepHistory,
 		SyncInterval: 20 * time.Millisecond, Logger: quiet, Archives: func() bool { return isArchive },
 	})
 	require.NoError(t, err)
