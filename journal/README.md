@@ -99,6 +99,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [upkeep-of-many-chunks](upkeep-of-many-chunks.md): a start, `verify` and collection, up to 30 million chunks
 - [a-crew-for-bursts](a-crew-for-bursts.md): how short bursts of work are shared among cores
 - [a-follower-does-less](a-follower-does-less.md): the flush in lanes, where a follower's CPU goes, and why reading back was slow
+- [leaves-when-they-are-read](leaves-when-they-are-read.md): followers store the scripts of a rush, and what that costs in bytes and reads
 
 ## SQL and Dolt
 

@@ -41,7 +41,7 @@ Before these changes, the profile was flat:
 | Hashing | 12% | |
 | Checking children; merging the index | 4%; 4% | |
 
-So no local change halves it. That takes storing the script as the record, and making leaves only when they are read: a trial of that took 1.3 ms. It is a new kind of record, and was not begun.
+So no local change halves it. That takes storing the script as the record, and making leaves only when they are read: a trial of that took 1.3 ms. It [was built later](leaves-when-they-are-read.md).
 
 ## What failed
 
