@@ -31,11 +31,11 @@ func opened(t testing.TB, old chunk.Getter, packed []byte, sum reflog.BundleSum)
 	return made
 }
 
-func (all chunks) read(addr chunk.Addr, _ []byte) ([]byte, error) {
-	if all[addr] == nil {
+func (c chunks) read(addr chunk.Addr, _ []byte) ([]byte, error) {
+	if c[addr] == nil {
 		return nil, chunk.Missing(addr)
 	}
-	return all[addr], nil
+	return c[addr], nil
 }
 
 func TestNamedLeavesNeedNoSourceUntilTheyAreMade(t *testing.T) {
