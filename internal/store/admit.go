@@ -94,7 +94,7 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	if err != nil {
 		return nil, err
 	}
-	fresh, err := s.checkWhole(now, chunks, edits, roots)
+	fresh, err := s.checkWhole(now, chunks, edits, nil, roots)
 	if err != nil {
 		return nil, err
 	}

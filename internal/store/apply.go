@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/lag"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
@@ -21,6 +22,8 @@ type Batch struct {
 	// Edits is an optional hint: Edits[i], unless it is zero, says how Chunks[i] was made from a verified base. If the
 	// store has that base, it skips the look-ups of the children that the two share, and may store the delta.
 	Edits []chunk.Edit
+	// Leaves are further chunks, of a bundle that is vouched for. Apply then claims the room for all of them.
+	Leaves []patch.Leaf
 	// Notes are small named values that become durable with, and only with, this step. An empty value removes a note.
 	Notes map[string][]byte
 	// MayLack accepts the entry even if kept targets are absent, which opens a gap. Chunks must then be empty.
@@ -50,11 +53,20 @@ func (l *limits) isLight(size int) bool { return size <= l.waitingBytes/maxOpeni
 // changes nothing. The error is one of reflog.Head.Extend, or a *chunk.MissingError if a kept target or a chunk's child
 // would be absent.
 func (s *Store) Apply(ctx context.Context, b Batch) error {
+	var scripts []freshChunk
+	if len(b.Leaves) > 0 {
+		var err error
+		if b.Chunks, scripts, err = boundChains(s, patch.Result{Chunks: b.Chunks, Leaves: b.Leaves}); err != nil {
+			return err
+		} else if err := s.space.claimFor(ctx, b.Chunks, scripts); err != nil {
+			return err
+		}
+	}
 	for {
 		if err := s.flusher.awaitCapacity(ctx, b.Size()); err != nil {
 			return err
 		}
-		first, err := s.tryApply(b)
+		first, err := s.tryApply(b, scripts)
 		if first == nil {
 			return err
 		}
@@ -66,7 +78,7 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 }
 
 // tryApply is Apply, unless it returns an opening that must be tried first.
-func (s *Store) tryApply(b Batch) (first *opening, _ error) {
+func (s *Store) tryApply(b Batch, scripts []freshChunk) (first *opening, _ error) {
 	p := &step{Step: segment.Step{Entry: b.Entry, Notes: cloneNotes(b.Notes)}}
 	if s.opts.KeepHistory && b.Entry != nil {
 		p.Bundle = b.Bundle
@@ -87,12 +99,12 @@ func (s *Store) tryApply(b Batch) (first *opening, _ error) {
 		targets = keptTargets(b.Entry, s.Keeps())
 	}
 	if !b.ShowFirst {
-		p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, targets)
+		p.fresh, err = s.checkWhole(now, b.Chunks, b.Edits, scripts, targets)
 	}
 	switch {
 	case b.ShowFirst && now.hasGap():
 		return nil, ErrNotWhole
-	case b.ShowFirst || b.Entry != nil && !now.hasGap() && now.expectsAll(err):
+	case b.ShowFirst || b.Entry != nil && len(scripts) == 0 && !now.hasGap() && now.expectsAll(err):
 		if first := s.opener.begin(p, b, targets); first != nil {
 			return first, nil
 		}

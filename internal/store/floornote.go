@@ -15,7 +15,7 @@ func (s *Store) NoteFloor(floor reflog.Position) error {
 	if noted, isNoted := s.NotedFloor(); isNoted && floor <= noted {
 		return nil
 	}
-	_, err := s.tryApply(Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}}) // notes wait for no opening
+	_, err := s.tryApply(Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}}, nil) // notes wait for no opening
 	return err
 }
 

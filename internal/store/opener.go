@@ -68,8 +68,8 @@ func (op *opener) run(o *opening) {
 		o.makeAtItsPace()
 		made, err := o.finishAndLetGo()
 		var scripts []freshChunk
-		if err == nil && len(made.Leaves) > 0 {
-			made.Chunks, scripts, err = op.boundChains(made)
+		if err == nil {
+			made.Chunks, scripts, err = boundChains(op.store, made)
 		}
 		if err == nil && o.mayLack {
 			err = op.store.space.claimFor(op.store.life, made.Chunks, scripts)

@@ -132,9 +132,12 @@ func (l *madeLeaves) get(maker *leafMaker, leaf patch.Leaf) ([]byte, error) {
 	return data, nil
 }
 
-// boundChains returns the chunks of the first opening, with the leaves whose scripts would cost too much, and the other scripts.
-func (op *opener) boundChains(made patch.Result) (chunks []chunk.Chunk, scripts []freshChunk, _ error) {
-	view := op.store.View()
+// boundChains returns the chunks of a patch, with the leaves whose scripts would cost too much, and the other scripts.
+func boundChains(s *Store, made patch.Result) (chunks []chunk.Chunk, scripts []freshChunk, _ error) {
+	if len(made.Leaves) == 0 {
+		return made.Chunks, nil, nil
+	}
+	view := s.View()
 	defer view.Release()
 	if view.released.Load() {
 		return nil, nil, ErrClosed

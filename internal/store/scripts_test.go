@@ -74,10 +74,15 @@ func (m *model) rewriteBranch(ref reflog.Ref) bool {
 // showScripts reports whether it has applied the next entry from a bundle that names its leaves.
 func (m *model) showScripts() bool {
 	record := m.origin.records[m.Head().Position]
-	if record.Entry.BundleSum == (reflog.BundleSum{}) || !m.CanShowFirst() {
+	if record.Entry.BundleSum == (reflog.BundleSum{}) {
 		return false
 	}
 	m.keptScripts++
+	if !m.CanShowFirst() || m.random.IntN(4) == 0 {
+		made, err := bundle.UnpackButLeaves(m.t.Context(), chunktest.Format{}, m.Store, record.Bundle)
+		batch := Batch{Record: record, Notes: positionNote(record.Entry.Position), Chunks: made.Chunks, Edits: made.Edits, Leaves: made.Leaves}
+		return err == nil && m.Apply(m.t.Context(), batch) == nil
+	}
 	batch := Batch{Record: record, Notes: positionNote(record.Entry.Position), ShowFirst: true, MayLack: true, KeepScripts: true}
 	err := m.Apply(m.t.Context(), batch)
 	return !errors.Is(err, ErrNotWhole) && m.tolerate(err)
@@ -305,7 +310,7 @@ func TestAScriptWithoutItsSourceIsNotStored(t *testing.T) {
 	defer view.Release()
 	leaf := s.scriptOf()
 	leaf.Script[1] ^= 1
-	_, _, err := s.opener.boundChains(patch.Result{Leaves: []patch.Leaf{leaf}})
+	_, _, err := boundChains(s.Store, patch.Result{Leaves: []patch.Leaf{leaf}})
 	require.ErrorIs(t, err, ErrCorrupt)
 	check := wholeness{store: s.Store, now: view.state, shade: func(...chunk.Addr) {}, addrs: new([]chunk.Addr)}
 	_, err = check.check(nil, nil, []freshChunk{{Chunk: chunk.Chunk{Addr: leaf.Addr}, script: leaf.Script, cost: 1}}, nil)

@@ -21,9 +21,9 @@ type wholeness struct {
 
 // checkWhole is wholeness.check for a caller that holds mu.
 func (s *Store) checkWhole(
-	now *state, chunks []chunk.Chunk, edits []chunk.Edit, roots []chunk.Addr,
+	now *state, chunks []chunk.Chunk, edits []chunk.Edit, scripts []freshChunk, roots []chunk.Addr,
 ) ([]freshChunk, error) {
-	return wholeness{store: s, now: now, shade: s.barrier.shade, addrs: &s.addrs}.check(chunks, edits, nil, roots)
+	return wholeness{store: s, now: now, shade: s.barrier.shade, addrs: &s.addrs}.check(chunks, edits, scripts, roots)
 }
 
 // check returns those of chunks and scripts that are new. It fails if a root, or a child of a new chunk, would still be

@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 
@@ -58,6 +59,17 @@ func Sum(bundle []byte) (sum reflog.BundleSum) {
 	return sum
 }
 
+// IsVouchedFor reports whether a bundle names its leaves, and is the one that an entry with this sum means.
+func IsVouchedFor(bundle []byte, sum reflog.BundleSum) bool {
+	return sum != reflog.BundleSum{} && sum == Sum(bundle)
+}
+
+// UnpackButLeaves is Unpack for a bundle that IsVouchedFor. It keeps the scripts of the leaves.
+func UnpackButLeaves(ctx context.Context, format chunk.Format, old chunk.Getter, bundle []byte) (patch.Result, error) {
+	made, guide, _ := splitOpenable(bundle)
+	return patch.ApplyButLeaves(ctx, format, old, made, guide.Leaves)
+}
+
 // IsWorthOpening reports whether a bundle is meant for Open. It then consists of one long patch and its signposts.
 func IsWorthOpening(bundle []byte) bool {
 	_, _, ok := splitOpenable(bundle)
@@ -82,7 +94,7 @@ func IsShort(bundle []byte) bool { return shortPatch(bundle) != nil }
 func Open(format chunk.Format, old chunk.Getter, bundle []byte, sum reflog.BundleSum) (opening *patch.Opening, err error) {
 	err = codec.ErrMalformed
 	if made, guide, ok := splitOpenable(bundle); ok {
-		guide.KeepScripts = sum != reflog.BundleSum{} && sum == Sum(bundle)
+		guide.KeepScripts = IsVouchedFor(bundle, sum)
 		opening, err = patch.Open(format, old, made, guide)
 	} else if made := shortPatch(bundle); made != nil {
 		opening, err = patch.Open(format, old, made, patch.Guide{})

@@ -17,7 +17,7 @@ type Result struct {
 	Edits  []chunk.Edit
 	// Signposts are for Open. Only MakeAndCheck sets them.
 	Signposts []byte
-	// Leaves are not among the Chunks. Only an Opening that keeps scripts has any.
+	// Leaves are not among the Chunks. There are none unless their scripts were asked for.
 	Leaves []Leaf
 }
 
@@ -29,6 +29,23 @@ func Apply(ctx context.Context, format chunk.Format, old chunk.Getter, patch []b
 	if err != nil {
 		return Result{}, err
 	}
+	return a.makeAll(ctx)
+}
+
+// ApplyButLeaves is Apply that returns the scripts of the leaves in a list, in place of their chunks.
+func ApplyButLeaves(ctx context.Context, format chunk.Format, old chunk.Getter, patch, leaves []byte) (Result, error) {
+	a, err := newApplier(format, old, patch, &Budget{})
+	if err != nil {
+		return Result{}, err
+	}
+	a.scripts = make([]Script, len(a.items))
+	if err := a.readLeaves(leaves); err != nil {
+		return Result{}, err
+	}
+	return a.makeAll(ctx)
+}
+
+func (a *applier) makeAll(ctx context.Context) (Result, error) {
 	all := make([]int32, len(a.items))
 	for i := range all {
 		all[i] = int32(i)

@@ -49,6 +49,31 @@ func (l *hashLog) HashAll(chunks []chunk.Chunk) {
 	}
 }
 
+func TestAFollowerKeepsScriptsInAndBesideAGap(t *testing.T) {
+	o, log := newOrigin(t), &hashLog{}
+	n := &node{origin: o, credentials: o.cluster.Node(t, "relay", status.Relay), store: openStoreWith(t, log, true, false), format: log}
+	n.run(o.address)
+	o.create("beside", 1)
+	root := o.create("behind", 1)
+	n.requireCurrent()
+	late, notice := o.graph.Scatter(root, root), o.notice(1, "behind")
+	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: late.Chunks}))
+	shipment := o.exchange.Ship(notice)
+	t.Cleanup(shipment.Release)
+	updates := o.update("behind", late.Root)
+	o.set("behind", late.Root, nil, notice.Reference)
+	leaves := []chunk.Addr{o.scatterInARush("beside").Chunks[0].Addr, o.scatterInARush("behind").Chunks[0].Addr}
+	eventually(t, func() bool { return n.store.Head().Position == o.store.Head().Position }, "it shows all")
+	require.True(t, n.store.HasGap())
+	require.NoError(t, shipment.Pack(t.Context(), bundletest.Commit(o.graph, updates, late.Chunks)))
+	eventually(t, func() bool { return !n.store.HasGap() }, "the gap closes")
+	for i, leaf := range leaves {
+		_, isMade := log.hashed.Load(leaf)
+		require.False(t, isMade, i)
+	}
+	n.requireCurrent()
+}
+
 func TestOnlyAnArchiveMakesTheLeavesThatAnEntryVouchesFor(t *testing.T) {
 	o := newOrigin(t)
 	start := func(name string, role status.Role, upstream string) (*node, *hashLog) {

@@ -47,6 +47,7 @@ type deferred struct {
 	position  reflog.Position
 	at        time.Time
 	bundle    []byte
+	sum       reflog.BundleSum
 	shipments []bundle.Reference
 	// alone names a shipment with only this entry's bundle, if that is detached.
 	alone   bundle.Reference
@@ -70,7 +71,7 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference, post
 	})
 	d := &deferred{
 		position: record.Entry.Position, bundle: record.Bundle, shipments: shipments, targets: record.Entry.Targets(),
-		postponed: postponed, at: time.Now(),
+		postponed: postponed, at: time.Now(), sum: record.Entry.BundleSum,
 		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
 	}
 	if len(shipments) == 1 && IsDetached(shipments[0]) {
@@ -189,14 +190,27 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 		if err := x.Await(ctx, d.shipments); err != nil {
 			return err
 		}
-		if _, err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
-			return ctx.Err()
+		if !x.KeepScripts(ctx, store.Record{Bundle: d.bundle}, d.sum) {
+			if _, err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
+				return ctx.Err()
+			}
 		}
 		if len(x.lacking(d.targets)) > 0 {
 			x.backlog.fallShort(d, until)
 		}
 	}
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
+}
+
+// KeepScripts reports whether it has applied a record with the scripts of its leaves. Its entry, which may be nil, has the sum.
+// A node with a gap needs that to keep up with a rush, since its bases are scripts and so are slow to read. Whatever fails
+// here is met again when the bundle is unpacked in full.
+func (x *Exchange) KeepScripts(ctx context.Context, record store.Record, sum reflog.BundleSum) bool {
+	if x.store.IsArchive() || x.store.Keeps().Partial || !bundle.IsVouchedFor(record.Bundle, sum) {
+		return false
+	}
+	made, err := bundle.UnpackButLeaves(ctx, x.opts.Format, x.store, record.Bundle)
+	return err == nil && x.store.Apply(ctx, store.Batch{Record: record, Chunks: made.Chunks, Edits: made.Edits, Leaves: made.Leaves}) == nil
 }
 
 // applyBundle stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas. It

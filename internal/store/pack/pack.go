@@ -30,8 +30,8 @@ type Location struct {
 	Cost    uint8
 }
 
-// MaxCost is the highest that the index can hold.
-const MaxCost = 15
+// MaxCost bounds the time of a read. It is also the mask of its bits in the index.
+const MaxCost = 7
 
 // Record is a chunk as it is stored. Block is a chunk.Delta if it has a Base, a patch.Script if it has a Cost, and otherwise
 // a chunk.Packed.
