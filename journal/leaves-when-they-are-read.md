@@ -56,10 +56,14 @@ These are three alternating runs of each on a quiet machine with 32 cores, offer
 | A replica's CPU for one, ms; its memory, MB | 7.2, 7.3, 7.2; 345 | 5.3, 5.2, 5.5; 197 |
 | p99 of the lag, s | 7.1, 7.9, 7.3 | 3.5, 3.8, 4.1 |
 
+**At 15 a second** on lossy links the p99 was 83, 82 and 78 ms, against 75, 74 and 76. With the order of the programs turned round, on a busier host, it was 92, 91 and 76, against 91, 81 and 78.
+So it was higher in five of six pairs. I found no cause, since a count of that load showed no rush. A p99 of 420 changesets is its fifth slowest, so longer runs must decide.
+
 ## What failed
 
 - **A gap closed too slowly.** Three of six runs on loopback had a stall of about a second, and none of six before. Stacks from one showed queries waiting for the backlog behind a shipment.
   That backlog was still made in full, now from bases that take several times as long to read. So a gap keeps scripts too, and the highest cost is 7.
+  Six more runs had no stall, and a p99 of 96 to 220 ms. They also had other work on merges, which may have removed the shipment.
 - **A query read rows that the next chunk had overwritten.** A node is encoded from the end of its buffer, and a query puts its next chunk just behind the start. The hash was right when it was checked.
   All the store's tests passed, since their format has no nodes. The benchmark's first run found it, and a test with real tables now does.
 
