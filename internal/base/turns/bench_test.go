@@ -35,3 +35,12 @@ func BenchmarkStep(b *testing.B) {
 		_ = turns.Step(ctx)
 	}
 }
+
+// BenchmarkLoneLookup is what a lookup pays on a quiet node.
+func BenchmarkLoneLookup(b *testing.B) {
+	var asker turns.Asker
+	for b.Loop() {
+		asker.Admit(context.Background(), "user", 1)
+		asker.Resume(context.Background())
+	}
+}
