@@ -33,8 +33,7 @@ type Asker struct {
 // Admit comes before each request. It returns early if ctx ends. Requests of one shape wait behind each other, and
 // those of the user's other shapes do not. Nor do those that come after a pause.
 func (a *Asker) Admit(ctx context.Context, user string, shape uint32) {
-	flow := flowKey{shape: shape, first: a.waiter.cost == 0}
-	a.waiter = waiter{lane: laneKey{user: user, kind: lookup}, flow: flow, cost: lookupCost}
+	a.waiter = waiter{lane: laneKey{user: user, kind: lookup}, flow: flowKey{shape: shape}, cost: lookupCost}
 	if waiting.isCrowded() {
 		a.waiter.flow.afterPause = now()-a.servedAt >= leastPause
 		a.await(ctx)

@@ -37,8 +37,6 @@ type laneKey struct {
 type flowKey struct {
 	shape      uint32
 	afterPause bool
-	// first marks a connection's first lookup. Thousands come together when a pool reconnects.
-	first bool
 }
 
 // lane serves its flows in rotation, and the waiters of each in the order in which they came. It has no empty flow.
