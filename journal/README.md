@@ -191,6 +191,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [slow-stops](slow-stops.md): a drain that waited for machines that were lost
 - [the-dashboard-says-what-it-does-not-know](the-dashboard-says-what-it-does-not-know.md): showing what is old, partial or unknown
 - [taking-turns](taking-turns.md): three designs against queries that starve replication
+- [a-crowd-of-lookups](a-crowd-of-lookups.md): why 5,000 point readers held up writes for seconds, and where their backlog waits now
 - [one-user-cannot-take-a-node](one-user-cannot-take-a-node.md): limits for a user, a connection for an admin, and what an operator sees
 - [passwords-without-tls](passwords-without-tls.md): letting GDAL log in
 - [planned-work](planned-work.md): when a stop waits for a balancer, why a leader hands over, and where a mirror's own bound lives

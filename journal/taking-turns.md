@@ -69,7 +69,7 @@ about 1.5%, with the histogram of their times.
 
 ## What it does not do
 
-- Fast lookups take no turns, so 500 clients that send them without a pause still make a change wait for a round of them: 17 to 20 ms, as before.
+- Fast lookups took no turns, so 500 clients that sent them without a pause made a change wait 17 to 20 ms. They now [queue in a crowd](a-crowd-of-lookups.md).
 - Parsing comes before a statement's first turn, and one step of planning, one function call or the encoding of a page of the feed cannot be split.
 - Clones, pushes and `verify` take no turns.
 - A thousand feeds with rows are more than two cores can serve at 200 changes a second. They fall behind by up to 4 s, and the node does not.

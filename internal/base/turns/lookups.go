@@ -23,7 +23,7 @@ const (
 // backlog stays in that list, and each message of another node waits for all of it. So once the list is slow, a request
 // is only read, and then waits in the queue. The list empties, and the backlog is where other work can pass it.
 //
-// Its zero value is ready for use, by one goroutine at a time.
+// Its zero value is ready for use, by one goroutine at a time. journal/a-crowd-of-lookups.md has the measurements.
 type Asker struct {
 	waiter waiter
 	// servedAt is when it last left the queue. The clock is read only in a crowd.
