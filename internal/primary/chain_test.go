@@ -253,3 +253,34 @@ func TestAWriteLandsOnlyWhileItsSourceReachesACommit(t *testing.T) {
 		r.agree(main)
 	})
 }
+
+// Some voters have applied such a merge under that build, and the others must agree with them.
+func TestAMergeOfAnEarlierBuildIsJudgedByTheCommitsOfItsSource(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, _ := r.roles()
+		main, side := leader.create("main", small), leader.create("side", small)
+		kept := side.state.Target
+		leader.edit(side, 1)
+		taken, reset := side.state.Target, moveOf(side, kept)
+		reset.Updates[0].Force = true
+		_, err := leader.Submit(t.Context(), reset, nil)
+		require.NoError(t, err)
+
+		land := func(reaches chunk.Addr) error {
+			w := leader.link(main, r.graph.Edit(main.state.Target))
+			w.Guards = []reflog.Guard{{Name: side.name, Incarnation: side.state.Incarnation, Reaches: reaches}}
+			w.Fencing.Ticket = leader.tickets.next()
+			data := w.Encode()
+			o := leader.seat.execute(t.Context(), len(data), func(core *consensus.Core, _ consensus.ID) { core.Submit(data) })
+			if o.Err == nil {
+				main.state.Target = w.Updates[0].Target
+			}
+			return o.Err
+		}
+		require.ErrorAs(t, land(taken), new(*reflog.ConflictError))
+		require.NoError(t, land(kept))
+		r.agree(main)
+	})
+}

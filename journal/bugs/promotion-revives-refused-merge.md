@@ -16,3 +16,6 @@ Guessing from the next write of the branch was rejected: that may build on eithe
 **Cost.** A merge runs again after a forced move that kept its commit, or if over 32 refs were forced during its round. A forced move rewrites the group's note, which grows by up to 1 kB.
 
 **Test.** `TestAPromotionGivesAMergeTheGroupsVerdictThoughItLacksTheSource`.
+
+**Earlier builds.** The fix at first changed the command without a bit that says so. An independent, model-run test then upgraded a group with a merge in its Raft log, and two voters
+stopped at it for good. Such a command is now read, and judged as it was then (`TestAMergeOfAnEarlierBuildIsJudgedByTheCommitsOfItsSource`).

@@ -30,7 +30,8 @@ import (
 //	chained write: the same, and then  count external(20)...
 //	decision: a write, and then its decision.Edit in CBOR
 //	watched write: a write, and then  count (pattern digest(16))...
-//	each, if its kind has the bit withReach, has a commit(20) after the incarnation of each guard, and reachedAt after the last
+//	each, if its kind has the bit withReach, has a commit(20) after the incarnation of each guard
+//	and after the last guard, with the bit withReachedAt:  reachedAt
 //	each, if its kind has the bit withAuthor, ends in:  user account
 //	and after that, with the bit withOrigin, in:  follower run(8) ticket
 //	order: CBOR
@@ -56,6 +57,8 @@ const (
 	withReach   = 0x20
 	// withOrigin is set in a write that came from a follower.
 	withOrigin = 0x10
+	// withReachedAt goes with withReach, except in the Raft logs of earlier builds.
+	withReachedAt = 0x08
 )
 
 // The offsets in a write.
@@ -92,7 +95,7 @@ type Write struct {
 	Unpacked *bundle.Contents
 	// term, if not zero, is the only one in which a chained write of an earlier release makes an entry.
 	Term uint64
-	// ReachedAt is a position at which the ref of each guard reached that guard's commit.
+	// ReachedAt is a position at which the ref of each guard reached that guard's commit. Earlier builds left it zero.
 	ReachedAt reflog.Position
 	// Edit is set for a decision, whose proposal is a decision.Blank.
 	Edit []byte
@@ -198,7 +201,7 @@ func (w *Write) Encode() []byte {
 			b = append(b, guard.Reaches[:]...)
 		}
 	}
-	if hasReach {
+	if w.ReachedAt != 0 {
 		b = binary.AppendUvarint(b, uint64(w.ReachedAt))
 	}
 	b = codec.AppendBytes(b, w.Bundle)
@@ -228,6 +231,9 @@ func (w *Write) Encode() []byte {
 	}
 	if hasReach {
 		b[0] |= withReach
+	}
+	if w.ReachedAt != 0 {
+		b[0] |= withReachedAt
 	}
 	if w.Fencing.Origin != (reflog.Ticket{}) {
 		b[0] |= withOrigin
@@ -285,7 +291,9 @@ func ReadingOf(data []byte) clocks.Reading {
 	return r
 }
 
-func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing | withReach | withOrigin) }
+func kindOf(data []byte) byte {
+	return data[0] &^ (withAuthor | withFencing | withReach | withOrigin | withReachedAt)
+}
 
 // IsWrite tells a write from an order.
 func IsWrite(data []byte) bool {
@@ -334,7 +342,7 @@ func DecodeWrite(data []byte) (*Write, error) {
 			r.Fill(w.Guards[i].Reaches[:])
 		}
 	}
-	if data[0]&withReach != 0 {
+	if data[0]&withReachedAt != 0 {
 		w.ReachedAt = reflog.Position(r.Uvarint())
 	}
 	w.Bundle, w.Chained = r.Bytes(), kind == commandChainedWrite

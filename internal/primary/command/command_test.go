@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
 	"testing"
 
@@ -34,6 +35,19 @@ func TestAWriteSurvivesEncoding(t *testing.T) {
 	decoded, err := DecodeWrite(sampleWrite().Encode())
 	require.NoError(t, err)
 	require.Equal(t, sampleWrite(), decoded)
+}
+
+func TestAMergeInTheRaftLogOfAnEarlierBuildIsRead(t *testing.T) {
+	logged, err := hex.DecodeString("63000000000000000000000000000000001c969237051ffb950270310200000000000000030406630102000000000000" +
+		"0000000000000000036462ff020906736f7572636502016103040000000000000000000000000000000000000005000000000000000000000000" +
+		"00000000000000010162000000000000000000000000000000000000000000000000000000000000000000000000000000000000020163070000" +
+		"00000000000000000000000000000000000001640809000000000000000000000000000000000000000662756e646c65")
+	require.NoError(t, err)
+	want := sampleWrite()
+	want.ReachedAt = 0
+	decoded, err := DecodeWrite(logged)
+	require.NoError(t, err)
+	require.Equal(t, want, decoded)
 }
 
 func FuzzCommand(f *testing.F) {

@@ -213,8 +213,12 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	} else {
 		entry, err = m.Next(view, w)
 	}
-	if err == nil {
+	if err == nil && w.ReachedAt != 0 {
 		err = s.Fences.Rewrites.check(w)
+	} else if err == nil { // a merge of an earlier build must get the verdict that the other voters gave it then
+		if err = w.CheckReach(ctx, view, m.format, view); m.mayLack && m.isLost(err) {
+			err = nil
+		}
 	}
 	if IsRefusal(err) {
 		s.outcome.Err = err
