@@ -23,8 +23,8 @@ The migration that is run must follow from its schema alone: it drops nothing th
 - **A renamed table** is followed if the lineage gives it one new name, and no other table has had the old name since.
 - **Another collation or a narrower type** is judged by value: it must convert back to itself. A value that does not refuses the table and has no winner, which is simpler than a conflict of a cell.
 - **Django's `AddField`** adds a default and drops it. The lineage knows that first default, and the migration would have given it to the branch's row. But the same steps are used with a placeholder
-  that an `UPDATE` replaces, and [to invent a value was a bug](bugs/merge-invents-values.md). So at least half of the base's first 256 rows must still have it. That is evidence, and no proof: a backfill
-  that leaves most of them alone is not run on the new row, just as when the default stays.
+  that an `UPDATE` replaces, and [to invent a value was a bug](bugs/merge-invents-values.md). So every row of that side must still have it. At first half of the base's first 256 rows sufficed,
+  and an independent, model-run test got the placeholder after a backfill of few rows. A backfill cannot be told from a later edit, so one edit of the column now refuses new rows, until the branch has run the migration too.
 
 ## What the model check showed
 

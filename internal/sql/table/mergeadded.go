@@ -1,7 +1,7 @@
 package table
 
 import (
-	"cmp"
+	"errors"
 	"regexp"
 	"slices"
 
@@ -83,51 +83,54 @@ func (r *rowMerger) freshLayout(ctx *sql.Context, side *contents, k *kinship) (*
 	return l, err
 }
 
-// maxWitnesses bounds the rows that keepsStart reads.
-const maxWitnesses = 256
+var errFilled = errors.New("a row has another value than the column began with")
 
-// keepsStart reports whether at least half of the base's first rows that a side has still have a column's first default.
+// keepsStart reports whether every row of a side still has a column's first default. One that has not may have been filled by
+// an UPDATE of the migration, which would have given another side's row some other value too.
 func (r *rowMerger) keepsStart(ctx *sql.Context, side *contents, start *coder, at int) (bool, error) {
 	want, err := start.Default(ctx, at, make(sql.Row, len(start.layout.Columns)))
 	if err != nil {
 		return false, err
 	}
-	witnesses, err := r.base.maps[0].Tree(ctx, &r.root.storage, r.base.layout.Primary)
-	if err != nil {
-		return false, err
-	}
-	rows, balance := r.newBaseRows(side), 0
-	err = eachEntry(ctx, witnesses, 0, min(witnesses.Count(), maxWitnesses), func(old layout.Row) error {
-		own, err := rows.find(ctx, old)
-		if err != nil || !own.Exists() {
-			if side.layout.Keyless && r.standIn == nil { // where a row with another value is another row
-				balance--
-			}
-			return err
-		}
-		value, err := cell{rows.to, at, own}.value(ctx)
-		if balance--; isSameValue(ctx, value, want) {
-			balance += 2
+	own := newCoder(side.layout, r.name, &r.root.storage)
+	err = r.root.eachRow(ctx, side, func(row layout.Row) error {
+		value, err := cell{own, at, row}.value(ctx)
+		if err == nil && !isSameValue(ctx, value, want) {
+			return errFilled
 		}
 		return err
 	})
-	return balance >= 0, err
+	if errors.Is(err, errFilled) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (r *rowMerger) coderOf(l *layout.Layout) *coder {
+	if l == r.ours.layout {
+		return r.writer.coder
+	}
+	return newCoder(l, r.name, &r.root.storage)
 }
 
 func (r *rowMerger) findStart(ctx *sql.Context) error {
-	coderOf := func(l *layout.Layout) *coder {
-		if l == r.ours.layout {
-			return r.writer.coder
-		}
-		return newCoder(l, r.name, &r.root.storage)
+	start, err := r.startLayout(ctx, r.ours.layout, r.byUs)
+	if err == nil {
+		r.start = r.coderOf(start)
 	}
-	start, startErr := r.startLayout(ctx, r.ours.layout, r.byUs)
-	fresh, freshErr := r.freshLayout(ctx, r.ours, &r.byUs)
-	if err := cmp.Or(startErr, freshErr); err != nil {
-		return err
+	return err
+}
+
+// findFresh waits for a row that needs it, since it may read all of ours.
+func (r *rowMerger) findFresh(ctx *sql.Context) error {
+	if r.fresh != nil {
+		return nil
 	}
-	r.start, r.fresh = coderOf(start), coderOf(fresh)
-	return nil
+	fresh, err := r.freshLayout(ctx, r.ours, &r.byUs)
+	if err == nil {
+		r.fresh = r.coderOf(fresh)
+	}
+	return err
 }
 
 // recallAdded takes a row of base, and that row and its values as convert gave them. It returns the row with our values
@@ -152,6 +155,9 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 	if err != nil {
 		return converted, err
 	} else if !ours.Exists() {
+		if err := r.findFresh(ctx); err != nil {
+			return converted, err
+		}
 		err = r.fresh.Compute(ctx, values, required)
 		r.dropInvented(r.base.layout, values)
 		return converted, err

@@ -64,8 +64,14 @@ func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _
 	if err != nil {
 		return base, theirs, err
 	}
-	restated, values, err := r.convert(ctx, r.theirs.layout, r.fresh, theirs, added)
-	if err == nil && added == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
+	if added != nil || r.coders[r.theirs.layout] == nil || !theirs.Exists() { // so it needs no default
+		theirs, _, err = r.convert(ctx, r.theirs.layout, r.writer.coder, theirs, added)
+		return converted, theirs, err
+	} else if err := r.findFresh(ctx); err != nil {
+		return base, theirs, err
+	}
+	restated, values, err := r.convert(ctx, r.theirs.layout, r.fresh, theirs, nil)
+	if err == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
 		restated, _, err = r.convert(ctx, r.theirs.layout, r.fresh, theirs, values)
 	}
 	return converted, restated, err

@@ -33,7 +33,7 @@ type rowMerger struct {
 	backfills *backfills
 	// start gives the columns that ours has added the values that they began with.
 	start *coder
-	// fresh gives them the values for a row that only theirs has.
+	// fresh gives them the values for a row that only theirs has. It is nil until findFresh.
 	fresh *coder
 	// narrowed has the columns that ours has given a type which lacks some of their values.
 	narrowed narrowing
