@@ -46,7 +46,7 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 			if err == nil {
 				keys[i], links = l.resolved(), append(links, l)
 			} else if !m.isAsOnOneSide(ctx, key, sides[1], sides[2]) {
-				return keys, m.clash("foreign key %s: %v", key.Name, err)
+				return keys, m.clashOfKey(key, err.Error())
 			}
 		}
 		return keys, nil
@@ -59,6 +59,15 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 	return err
 }
 
+// clashOfKey is for a key's definition. A preview counts it against the schema of the child.
+func (m *merger) clashOfKey(key serial.ForeignKey, reason string) error {
+	reason = fmt.Sprintf("foreign key %s: %s", key.Name, reason)
+	if m.trial != nil {
+		m.trial.found.add(key.Child.Table, wholeTable, brokenRow{reason: reason})
+	}
+	return m.clash("%s", reason)
+}
+
 func hasForeignKey(keys []serial.ForeignKey, key serial.ForeignKey) bool {
 	i := foreignKeyNamed(keys, key.Name)
 	return i >= 0 && sameForeignKey(keys[i], key)
@@ -68,7 +77,7 @@ func (m *merger) mergeKeysByName(base, ours, theirs []serial.ForeignKey) ([]seri
 	for _, key := range slices.Concat(base, theirs) {
 		was := hasForeignKey(base, key)
 		if m.mode == Replay && hasForeignKey(ours, key) != was && hasForeignKey(theirs, key) != was {
-			return ours, m.clash("foreign key %s: both sides changed it", key.Name)
+			return ours, m.clashOfKey(key, "both sides changed it")
 		}
 	}
 	var merged []serial.ForeignKey
@@ -80,7 +89,7 @@ func (m *merger) mergeKeysByName(base, ours, theirs []serial.ForeignKey) ([]seri
 		wasDropped := foreignKeyNamed(base, key.Name) >= 0 &&
 			(foreignKeyNamed(ours, key.Name) < 0 || foreignKeyNamed(theirs, key.Name) < 0)
 		if wasDropped || foreignKeyNamed(merged, key.Name) >= 0 {
-			return ours, m.clash("foreign key %s: both sides changed it", key.Name)
+			return ours, m.clashOfKey(key, "both sides changed it")
 		}
 		merged = append(merged, key)
 	}

@@ -61,8 +61,9 @@ func (m *merger) previewTable(ctx *sql.Context, name string, broken Violations) 
 	if err = m.mergeTable(ctx, name); err == nil && len(m.clashes) == 0 { // any that are left are of a table that one side left alone
 		err = (&rowMerger{trio: stored}).listViolations(ctx)
 	}
-	if whole, breaks := broken[stored.name][wholeTable]; breaks && err == nil && len(m.clashes) == 0 {
-		return m.clash("table %s: %s", stored.name, whole.reason)
+	// A foreign key may have either name of a renamed table.
+	if reason := cmp.Or(broken[stored.name][wholeTable].reason, broken[name][wholeTable].reason); reason != "" && err == nil && len(m.clashes) == 0 {
+		return m.clash("table %s: %s", stored.name, reason)
 	}
 	return err
 }
