@@ -361,6 +361,18 @@ func TestRecipesWriteAsPlansDo(t *testing.T) {
 	require.Greater(t, repeated, statements/5)
 }
 
+// A long one used to replace some rows and update others.
+func TestAReplaceCannotAlsoBeAnUpsert(t *testing.T) {
+	im := newImporter(t)
+	im.must("CREATE TABLE t (id INT PRIMARY KEY, v INT)", "INSERT INTO t VALUES (1, 1)")
+	before := im.root()
+	long := "VALUES (1, 2)" + strings.Repeat(", (2, 2)", 4*literals.PartSize)
+	for _, rows := range []string{"VALUES (1, 2)", long, long + " AS new", "SET id = 1, v = 2", "SELECT 1, 2"} {
+		assert.Contains(t, im.ask("REPLACE INTO t "+rows+" ON DUPLICATE KEY UPDATE v = 3", nil), "errno 1064", rows)
+	}
+	require.Equal(t, before, im.root())
+}
+
 func (im *importer) hasRecipe(query string, params Params) bool {
 	bindings, _ := bind(params)
 	write := literals.Scan(query, im.settings.mode.parser.AnsiQuotes, bindings)

@@ -75,6 +75,9 @@ func onExplicitAssignments(rule analyzer.RuleFunc) analyzer.RuleFunc {
 func restateWrite(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
 	switch n := node.(type) {
 	case *sqlparser.Insert:
+		if n.Action == sqlparser.ReplaceStr && len(n.OnDup) > 0 { // the parser has one grammar for both statements
+			return nil, sql.ErrInvalidSyntax.New("REPLACE cannot have ON DUPLICATE KEY UPDATE; write INSERT, or leave that out")
+		}
 		for _, assignment := range n.OnDup {
 			if assignment.Expr, err = markInserted(n.Table, assignment.Expr); err != nil {
 				return nil, err
