@@ -51,6 +51,16 @@ func (s *Session) diagnostic(name string) (value uint64, found bool) {
 	return 0, false
 }
 
+// CountWarnings gives the number that ends the answer to a statement. It includes those that are not listed, as far as the
+// protocol's 16 bits go.
+func CountWarnings(s *Session) uint16 {
+	listed := s.WarningCount()
+	if listed < maxWarnings { // any others are of an earlier statement
+		return listed
+	}
+	return uint16(min(uint64(listed)+s.unlistedWarnings, math.MaxUint16))
+}
+
 // NoteError keeps an error that the client is sent, for SHOW WARNINGS and SHOW ERRORS.
 func (s *Session) NoteError(refusal *mysql.SQLError) {
 	s.mu.Lock()

@@ -196,7 +196,7 @@ func (r *results) write(batch *sqltypes.Result) error {
 
 // finish sends the last batch, once the statement has succeeded.
 func (r *results) finish(last *sqltypes.Result) error {
-	conn, warnings := r.client.conn, r.client.session.WarningCount()
+	conn, warnings := r.client.conn, engine.CountWarnings(r.client.session)
 	if len(last.Fields) == 0 {
 		conn.WriteOK(last, warnings)
 		return nil

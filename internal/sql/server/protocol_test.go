@@ -179,6 +179,17 @@ func TestValuesCrossTheBinaryProtocolUnchanged(t *testing.T) {
 	}
 }
 
+func TestAnAnswerCountsTheWarningsThatAreNotListedToo(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	server.withTable()
+	c, _ := server.dialRaw(t, utf8mb4Collation)
+	const warningsAt = 5 // in an OK without affected rows
+	for _, duplicates := range []int{1024, 1025, 3, 70_000} {
+		answer := c.query("INSERT IGNORE INTO t VALUES (1, 1)" + strings.Repeat(",(1,1)", duplicates-1))
+		assert.Equal(t, number(uint32(min(duplicates, 65_535)))[:2], answer[warningsAt:][:2], duplicates)
+	}
+}
+
 func TestValuesLongerThanAFrame(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	const frame = 1<<24 - 1
