@@ -66,6 +66,9 @@ So it was higher in five of six pairs. I found no cause, since a count of that l
   Six more runs had no stall, and a p99 of 96 to 220 ms. They also had other work on merges, which may have removed the shipment.
 - **A query read rows that the next chunk had overwritten.** A node is encoded from the end of its buffer, and a query puts its next chunk just behind the start. The hash was right when it was checked.
   All the store's tests passed, since their format has no nodes. The benchmark's first run found it, and a test with real tables now does.
+- **A circle overflowed the stack.** If a leaf comes back during a pass while its first copy is damaged, its script may lean on a delta on itself. Scripts and deltas each had a bound, but each began the other's anew.
+  An independent, model-run review found this and the next. The depth of deltas is now carried through scripts.
+- **A pass ran out of disk.** It set 4 kB aside for each script that it would store whole, and wide rows make leaves of many times that. It now goes by the biggest record under the script.
 
 ## What is left
 

@@ -157,7 +157,9 @@ const maxDepth = 4
 // rebuild returns the chunk that a record encodes, in buf if it fits. depth counts the deltas on top of this record.
 func (v *View) rebuild(addr chunk.Addr, record pack.Record, buf []byte, depth int) ([]byte, error) {
 	if record.IsScript() {
-		return newLeafMaker(v).make(patch.Leaf{Addr: addr, Script: record.Block}, buf)
+		maker := newLeafMaker(v)
+		maker.depth = depth
+		return maker.make(patch.Leaf{Addr: addr, Script: record.Block}, buf)
 	} else if !record.IsDelta() {
 		return chunk.Packed(record.Block).Unpack(buf)
 	}

@@ -48,7 +48,7 @@ func (p *pass) planRebasing(ctx context.Context) error {
 			return p.store.noteDamage(err)
 		}
 		if entry.Cost > 0 {
-			cost = max(cost, scriptedBytes)
+			cost = max(cost, p.wholeBytes(entry))
 		}
 		if total := p.rebasingBytes + cost; total <= forLeaves || !base.Leaf && total <= forAll {
 			p.rebasingBytes = total
@@ -62,8 +62,21 @@ func (p *pass) planRebasing(ctx context.Context) error {
 	return nil
 }
 
-// scriptedBytes is a guess of the room that the leaf of a script takes whole, which its source may not tell.
-const scriptedBytes = 4 << 10
+// wholeBytes estimates the room that the leaf of a script takes whole. Its sources may be scripts or deltas too, so it
+// goes by the biggest record that a read of the leaf needs.
+func (p *pass) wholeBytes(script index.Entry) (most int64) {
+	buf := p.store.buffers.get()
+	defer p.store.buffers.put(buf)
+	needed := []chunk.Addr{script.Addr}
+	for i := 0; i < len(needed) && i < mostScripts; i++ {
+		entry, _, _ := p.view.state.locate(needed[i], index.Checked)
+		if most = max(most, int64(entry.Length)); entry.IsDelta {
+			record, _ := p.view.readEntry(entry, buf[:]) // the sweep deals with damage
+			needed = record.AppendBases(needed)
+		}
+	}
+	return most
+}
 
 // spare marks dead bases, and those that they need in turn.
 func (p *pass) spare(ctx context.Context, dead []chunk.Addr) error {

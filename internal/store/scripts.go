@@ -36,6 +36,8 @@ type leafMaker struct {
 	// repair, which may be nil, gives a source that is damaged.
 	repair      func(source chunk.Addr, cause error) ([]byte, error)
 	scriptsLeft int
+	// depth counts the deltas on top of the leaf, so that a circle through scripts and deltas ends too.
+	depth int
 }
 
 func newLeafMaker(v *View) *leafMaker { return &leafMaker{view: v, scriptsLeft: mostScripts} }
@@ -92,7 +94,7 @@ func (m *leafMaker) source(addr chunk.Addr, buf []byte) ([]byte, error) {
 	case err == nil && record.IsScript():
 		return m.run(patch.Leaf{Addr: addr, Script: record.Block}, buf)
 	case err == nil:
-		data, err = v.rebuild(addr, record, buf, 0)
+		data, err = v.rebuild(addr, record, buf, m.depth)
 	case isWaiting:
 		return m.run(patch.Leaf{Addr: addr, Script: waiting.bytes}, buf)
 	case chunk.IsMissing(err):

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -279,6 +280,53 @@ func TestADamagedSourceNeedsNoOtherCopyOfItsLeaves(t *testing.T) {
 		require.EqualValues(t, 1, s.Stats().Repairs)
 		s.opts.Repair = nil
 		s.reopen()
+		s.requireSound()
+	}
+}
+
+// A flush that cannot make a leaf's second copy, since the first is damaged, stores its script in front of that.
+func TestACircleOfAScriptAndADeltaIsDamage(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	s := &scripted{fixture: f, root: f.push("main", f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 4, LeafSize: 600}))}
+	require.NoError(t, s.Sync(t.Context()))
+	first, edit := s.root, s.origin.Scatter(s.root)
+	s.root = s.push("main", edit)
+	require.NoError(t, s.Sync(t.Context()))
+	delta := edit.Chunks[0].Addr
+	base := edit.Replaces[delta]
+	require.True(t, s.entry(delta).IsDelta)
+	back, err := bundle.UnpackButLeaves(t.Context(), s.opts.Format, s.origin, s.origin.namedBundle(t, s.root, first))
+	require.NoError(t, err)
+	s.flipInRecord(t, s.entry(base).Pack, s.entry(base).Offset+10)
+	s.store(base, back.Leaves[slices.IndexFunc(back.Leaves, func(l patch.Leaf) bool { return l.Addr == base })].Script)
+	require.NotZero(t, s.entry(base).Cost)
+
+	for _, addr := range []chunk.Addr{base, delta} {
+		_, err = s.Get(t.Context(), addr)
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+	s.opts.Repair = s.origin.repair
+	s.requireSound()
+	s.opts.Repair = nil
+	s.reopen()
+	s.requireSound()
+}
+
+func TestAPassOverScriptsOfBigLeavesFitsOnATightDisk(t *testing.T) {
+	for _, edits := range []int{1, 2, pack.MaxCost} {
+		s := &scripted{fixture: newFixture(t, testOptions(disktest.Small(vfs.NewMem(), 13<<19)), defaultLimits())}
+		s.origin.namesLeaves = true
+		s.root = s.push("main", s.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 10, LeafSize: 64 << 10}))
+		garbage := s.push("garbage", s.origin.Tree(smallTree))
+		s.drop("garbage")
+		require.NoError(t, s.Sync(t.Context()))
+		var leaf chunk.Addr
+		for range edits {
+			leaf, _ = s.scatterAndSync()
+		}
+		require.EqualValues(t, edits, s.entry(leaf).Cost)
+		s.mustCollect(CollectOptions{Floor: s.Head().Position, Full: true})
+		require.False(t, s.has(garbage))
 		s.requireSound()
 	}
 }
