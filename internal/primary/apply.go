@@ -138,12 +138,10 @@ func (a *applier) applyEntry(
 			a.transfer.Landed(shipment.ID, o.Position)
 		}
 	}
-	if err == nil && e.Membership != nil {
-		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
-		_ = a.store.Sync(ctx) // a failure shows in the store's own status
-		a.milestones.recordMilestone(a.machine.Checkpoint())
-	} else if after := a.machine.State(); err == nil && after != before && !maps.Equal(after.Decided.Waivers, before.Decided.Waivers) {
-		a.milestones.recordMilestone(a.machine.Checkpoint())
+	// After a restart a voter waits for every member that its disk names, and a join waits until each voter has saved its waiver.
+	after := a.machine.State()
+	if err == nil && (e.Membership != nil || after != before && !maps.Equal(after.Decided.Waivers, before.Decided.Waivers)) {
+		a.milestones.syncAndRecord(ctx)
 	}
 	if errors.Is(err, store.ErrCorrupt) && a.skipDamage(ctx) {
 		return machine.Outcome{}, true, nil

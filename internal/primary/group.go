@@ -271,7 +271,7 @@ func (g *Group) Run(ctx context.Context) error {
 		g.spawn(task)
 	}
 	g.wait()
-	g.milestones.recordMilestone(g.machine.Checkpoint())
+	g.milestones.recordMilestone(g.machine.Checkpoint(), g.seat.standing().Saved)
 	g.routing.reroute()
 	if cause := context.Cause(g.life); !errors.Is(cause, errStopping) {
 		return errors.Join(cause, g.raftLog.log.Close())

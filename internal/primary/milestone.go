@@ -45,24 +45,27 @@ type keptMilestone struct {
 }
 
 // save records a checkpoint in the file.
-func (k *milestoneKeeper) save(applied consensus.Checkpoint) {
+func (k *milestoneKeeper) save(applied consensus.Checkpoint, saved consensus.Point) {
 	if k.places.File == "" {
 		return
 	}
-	k.advance(&k.file, applied, func(m milestone.Milestone) error {
+	k.advance(&k.file, applied, saved, func(m milestone.Milestone) error {
 		return k.places.Save(m, slices.Sorted(maps.Keys(k.machine.State().Decided.Waivers))...)
 	})
 }
 
-// remember records a checkpoint in memory, which is cheap enough to do before each write is confirmed.
-func (k *milestoneKeeper) remember(applied consensus.Checkpoint) {
-	if k.places.Memory != nil {
-		k.advance(&k.memory, applied, k.places.Remember)
+// remember records a checkpoint in memory, which is cheap enough to do before each write is confirmed. It writes nothing
+// while the voter's disk is in doubt, or its next process would take that for a memory.
+func (k *milestoneKeeper) remember(applied consensus.Checkpoint, saved consensus.Point) {
+	if k.places.Memory != nil && k.remembers.Load() {
+		k.advance(&k.memory, applied, saved, k.places.Remember)
 	}
 }
 
-func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpoint, write func(milestone.Milestone) error) {
-	saved := k.seat.standing().Saved
+// advance is for a voter whose disk has the committed entries up to saved.
+func (k *milestoneKeeper) advance(
+	kept *keptMilestone, applied consensus.Checkpoint, saved consensus.Point, write func(milestone.Milestone) error,
+) {
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
 	if kept.Group == applied.Group && saved.Before(kept.OnDisk()) {
@@ -114,16 +117,23 @@ func (k *milestoneKeeper) checkDiskAge(log consensus.Record) milestone.Milestone
 	return milestone.Milestone{}
 }
 
-// rememberProgress writes nothing while the voter's disk is in doubt, or its next process would take that for a memory.
 func (k *milestoneKeeper) rememberProgress(applied consensus.Checkpoint) {
-	if k.remembers.Load() {
-		k.remember(applied)
-	}
+	k.remember(applied, k.seat.standing().Saved)
 }
 
-func (k *milestoneKeeper) recordMilestone(applied consensus.Checkpoint) {
-	k.rememberProgress(applied)
-	k.save(applied)
+func (k *milestoneKeeper) recordMilestone(applied consensus.Checkpoint, saved consensus.Point) {
+	k.remember(applied, saved)
+	k.save(applied, saved)
+}
+
+// syncAndRecord puts all that is applied on the disk and in both places, however far the Raft log lags. Only the applier may call it.
+func (k *milestoneKeeper) syncAndRecord(ctx context.Context) {
+	applied := k.machine.Checkpoint()
+	saved := applied.Applied
+	if k.store.Sync(ctx) != nil { // that shows in the store's own status
+		saved = k.seat.standing().Saved
+	}
+	k.recordMilestone(applied, saved)
 }
 
 func (k *milestoneKeeper) keepMilestone(ctx context.Context) {
@@ -131,7 +141,7 @@ func (k *milestoneKeeper) keepMilestone(ctx context.Context) {
 	for parallel.Sleep(ctx, milestoneInterval) {
 		if position := k.store.Head().Position; position != recorded {
 			s := k.seat.standing()
-			if k.recordMilestone(s.Checkpoint); !s.Saved.Before(s.Applied) {
+			if k.recordMilestone(s.Checkpoint, s.Saved); !s.Saved.Before(s.Applied) {
 				recorded = position
 			}
 		}

@@ -75,7 +75,9 @@ type node struct {
 	stalled atomic.Pointer[chan struct{}]
 	// stallsAll extends that to every use of the disk.
 	stallsAll atomic.Bool
-	accepted  atomic.Pointer[listener]
+	// stallsOnlyLog spares the store.
+	stallsOnlyLog atomic.Bool
+	accepted      atomic.Pointer[listener]
 	// repair is store.Options.Repair.
 	repair  func(context.Context, chunk.Addr) (chunk.Packed, error)
 	stopRun func()
@@ -188,7 +190,9 @@ func (n *node) filesystem() disk.FS {
 func (n *node) fs() vfs.FS {
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if stalled := n.stalled.Load(); stalled != nil && (n.stallsAll.Load() || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-			<-*stalled
+			if !n.stallsOnlyLog.Load() || strings.Contains(op.Path, "raft") {
+				<-*stalled
+			}
 		}
 		isFull := n.full.Load() || n.storeFull.Load() && !strings.Contains(op.Path, "raft")
 		if isFull && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {

@@ -16,12 +16,11 @@ const waiverPatience = 4 * time.Second
 
 // dueWaivers is roster.Tracker.Waivers for the leader that has st.
 func (t *term) dueWaivers(decided decision.Record, st *store.Store) map[string]*decision.Waiver {
-	head := st.Head().Position
-	onVoters := head
+	onVoters := st.Durable().Position // what a voter has applied need not be in its Raft log yet
 	for _, name := range t.others() {
-		onVoters = min(onVoters, t.voters[name].Position) // what a voter has applied is in its Raft log
+		onVoters = min(onVoters, t.voters[name].Durable)
 	}
-	return t.tracker.Waivers(t.roster, decided.Waivers, head, onVoters)
+	return t.tracker.Waivers(t.roster, decided.Waivers, st.Head().Position, onVoters)
 }
 
 // awaitWaiver lets a replica that joins a sound cluster heed serve_without_proof from its first answer on. Otherwise it

@@ -23,6 +23,9 @@ func (l *savedLog) observe(f Facts) consensus.LogEnd {
 	if f.Durable >= l.position {
 		l.saved = l.next
 		l.next, l.position = consensus.LogEnd{Group: f.Group, Last: f.Applied}, f.Head
+		if f.Saved.Before(f.Applied) { // not every entry moves the store's position
+			l.next.Last = f.Saved
+		}
 	}
 	if !f.Current || f.Blank || !f.Whole || f.Damaged {
 		return consensus.LogEnd{}

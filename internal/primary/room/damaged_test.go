@@ -55,7 +55,7 @@ func TestADamagedVoterGivesUpOnlyWhatAMajorityHasAndAtLastDoes(t *testing.T) {
 				end.Index++
 			}
 			if !v.last.SitOut && random.IntN(2) == 0 {
-				v.facts.Applied, v.facts.Last = v.facts.Last, end
+				v.facts.Applied, v.facts.Saved, v.facts.Last = v.facts.Last, v.facts.Last, end
 			}
 			v.last = v.Observe(v.facts)
 			voters[random.IntN(size)].Note(v.Self, v.last.Own)
@@ -81,7 +81,7 @@ func TestOfTwoDamagedVotersOfThreeOneCopiesAfreshIfTheThirdIsSound(t *testing.T)
 				f := &facts[i]
 				f.Damaged = i > 0 || thirdIsDamaged
 				if f.Whole = !f.Damaged; !sitsOut[i] {
-					f.Applied, f.Last = f.Last, consensus.Point{Term: 1, Index: index}
+					f.Applied, f.Saved, f.Last = f.Last, f.Last, consensus.Point{Term: 1, Index: index}
 				}
 				verdict := w.Observe(*f)
 				sitsOut[i], recopies[w.Self] = verdict.SitOut, recopies[w.Self] || verdict.Recopy
@@ -92,5 +92,17 @@ func TestOfTwoDamagedVotersOfThreeOneCopiesAfreshIfTheThirdIsSound(t *testing.T)
 		}
 		require.Equal(t, map[string]bool{"v0": false, "v1": !thirdIsDamaged, "v2": false}, recopies)
 		require.Equal(t, []bool{false, !thirdIsDamaged, false}, sitsOut)
+	}
+}
+
+// Joins and tickets make no entry in the store's log, so its positions cannot show that those are unsaved.
+func TestAVoterDoesNotCallSavedWhatItHasOnlyApplied(t *testing.T) {
+	w, f := NewWatch("v0"), factsOf(3)
+	f.Saved, f.Applied = consensus.Point{Term: 1, Index: 5}, consensus.Point{Term: 1, Index: 9}
+	f.Last = f.Applied
+	for range 2 {
+		w.Observe(f)
+		require.Equal(t, f.Saved, w.Observe(f).Own.Saved.Last)
+		f.Saved = f.Applied
 	}
 }

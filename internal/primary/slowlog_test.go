@@ -1,0 +1,70 @@
+package primary
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// A voter applies entries that its own Raft log lacks. These test what must not take "applied" to mean "saved".
+
+func TestTheMilestonesFileHasAChangeOfMembersThatTheRaftLogLacks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		r.keepMilestones()
+		leader, others := r.roles()
+		slow := others[0]
+		r.agree(leader.create("main", small))
+		time.Sleep(2 * milestoneInterval)
+		before := slow.copyDisk()
+		slow.stallsOnlyLog.Store(true)
+		resume := r.stall(slow)
+		newcomer := r.addNode()
+		newcomer.start()
+		require.NoError(t, leader.AddVoter(t.Context(), newcomer.voter))
+		r.await("it to apply the change", func() bool { return len(slow.seat.standing().Members) == 4 })
+		after := slow.copyDisk()
+		file, err := os.ReadFile(slow.places.File)
+		require.NoError(t, err)
+		resume()
+
+		newcomer.stop()
+		r.cutPower(append(others, leader)...)
+		require.NoError(t, os.WriteFile(slow.places.File, file, 0o600))
+		slow.restartFrom(before)
+		require.True(t, slow.seat.standing().Old, "a copy from before the change")
+		slow.restartFrom(after)
+		require.False(t, slow.seat.standing().Old, "its own disk")
+	})
+}
+
+// Any voter may be promoted, and must then know of each replica that answers without proof.
+func TestNoWaiverIsGrantedBeforeEveryVoterHasSavedIt(t *testing.T) {
+	for name, stalled := range map[string]int{"a follower's disk stalls": 0, "the leader's disk stalls": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, nil)
+				leader, others := r.roles()
+				r.agree(leader.create("main", small))
+				time.Sleep(protocol.Silence)
+				resume := r.stall(append(others, leader)[stalled])
+				join := protocol.Join{Name: "web.k3f9x2ab", Role: status.Replica, Instance: 1, Unbounded: true}
+				start, err := others[1].Join(t.Context(), join)
+				require.NoError(t, err)
+				time.Sleep(patience)
+				require.Contains(t, others[1].Decided().Waivers, join.Name)
+				require.False(t, others[1].Decided().Waives(join.Name, start))
+				resume()
+				r.await("the waiver", func() bool { return others[1].Decided().Waives(join.Name, start) })
+			})
+		})
+	}
+}
