@@ -41,6 +41,9 @@ starves its holder, it moves about 12 times a minute. No timer could go for this
 On real processes, with 200 writes a second at the other voters for a minute, the p99 was then 63 and 127 ms, against 693 ms at da4e7e51 (one run).
 With 5 ms in each 100 it was 314 ms (one run), and the worst 683 ms.
 
+Honest load did not move the lead. An independent, model-run test saturated three cores with 256 to 1,000 writers, at the leader or at all voters, with the cores shared or one for each voter:
+no handover in five runs of 20 to 40 s. Beside 24 spinning processes, which starved all voters alike, there was one in 35 s, and it gained nothing.
+
 A disk's delay is left out of the leader's own, since [no small write waits for it.](confirming-at-the-majority.md) Writes that clients send to the starved voter itself stay slow.
 
 ## Going round

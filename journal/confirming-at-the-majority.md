@@ -28,7 +28,9 @@ leader already copes with a follower that has forgotten what it acknowledged. Re
 | The milestone's file | It never is: it records what was both applied and saved |
 
 Whatever took "applied" to mean "on this disk too" now asks for both: compaction, the bound of 256 MiB on the backlog, the room for entries, and the check that a
-change of members leaves the data on a majority.
+change of members leaves the data on a majority. [Three more places](bugs/applied-is-taken-for-saved.md) were missed at first.
+
+A write is thus no longer sure to be on the disk of the voter that confirmed it. The promotion of that voter alone, after a crash, may lack it, as that of any other could before.
 
 ## Wrong guesses
 
@@ -54,4 +56,4 @@ adds slow disks to all other faults, and checks that some starts find the state 
 
 - A commit that is too big for the Raft log waits until the leader has synced its chunks, and a voter that has to pull chunks syncs them before it applies.
 - A store applies nothing while 32 MB of it are unsaved.
-- Applying a change of members or of waivers syncs the store or the milestone's file.
+- Applying a change of members or of waivers syncs the store and the milestone's file.

@@ -1,6 +1,8 @@
 package primary
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
@@ -64,6 +67,81 @@ func TestNoWaiverIsGrantedBeforeEveryVoterHasSavedIt(t *testing.T) {
 				require.False(t, others[1].Decided().Waives(join.Name, start))
 				resume()
 				r.await("the waiver", func() bool { return others[1].Decided().Waives(join.Name, start) })
+			})
+		})
+	}
+}
+
+// killBehindItsDisk has n confirm writes that its Raft log never gets, and then kills all voters. Their memories stay.
+func (r *rig) killBehindItsDisk(n *node, main *branch, storeIsAhead bool) {
+	time.Sleep(2 * milestoneInterval)
+	n.stallsOnlyLog.Store(storeIsAhead)
+	resume := r.stall(n)
+	n.edit(main, 3)
+	if storeIsAhead {
+		require.NoError(r, n.store.Sync(r.Context()))
+	}
+	n.edit(main, 3)
+	time.Sleep(2 * milestoneInterval)
+	disk, memory := n.copyDisk(), n.places.Recall()
+	file, err := os.ReadFile(n.places.File)
+	resume()
+	for _, each := range r.nodes {
+		each.stop()
+	}
+	n.disk = disk
+	require.NoError(r, errors.Join(err, os.WriteFile(n.places.File, file, 0o600), n.places.Remember(memory)))
+}
+
+func TestTrustingADiskThatLaggedLosesNoWriteThatItsVoterConfirmed(t *testing.T) {
+	for i := range 8 {
+		led, storeIsAhead, rebooted := i&1 > 0, i&2 > 0, i&4 > 0
+		t.Run(fmt.Sprintf("led %v, store ahead %v, rebooted %v", led, storeIsAhead, rebooted), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, trustingDisks)
+				main := r.withAbsentFollower()
+				sound, others := r.roles()
+				slow := others[0]
+				if led {
+					slow, sound = sound, slow
+				}
+				r.killBehindItsDisk(slow, main, storeIsAhead)
+				if rebooted {
+					r.cutPower(r.nodes...)
+				}
+				slow.start()
+				time.Sleep(2 * trustAfter)
+				require.False(t, slow.seat.standing().Old)
+				slow.refuses()
+				sound.start()
+				r.await("service", slow.serves)
+				r.agree(main)
+				slow.edit(main, 1)
+			})
+		})
+	}
+}
+
+func TestAVoterThatWasKilledAheadOfItsDiskIsPromotedAsASurvivor(t *testing.T) {
+	for _, storeIsAhead := range []bool{false, true} {
+		t.Run(fmt.Sprint("store ahead ", storeIsAhead), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, nil)
+				main := r.withAbsentFollower()
+				_, others := r.roles()
+				slow := others[0]
+				kept := slow.store.Head().Position
+				if r.killBehindItsDisk(slow, main, storeIsAhead); storeIsAhead {
+					kept += 3
+				}
+				opts := slow.promoteOptions(slow.openStore())
+				opts.Milestones, opts.IsPrimary = slow.places, true
+				plan, err := promotion.MakePlan(t.Context(), opts)
+				require.NoError(t, errors.Join(err, opts.Store.Close()))
+				require.True(t, !plan.Restored && plan.Others && plan.Damage == "", "%+v", plan)
+				require.Equal(t, kept, plan.Head.Position)
 			})
 		})
 	}

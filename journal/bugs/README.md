@@ -20,6 +20,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A replica collects the last whole commit of a branch that is renamed while an import is on its way](replica-collects-renamed-branch.md) |
 | 1 | fixed | [`seed` cannot save a node whose directory was deleted under load](rescue-seed-panics.md) |
 | 1 | fixed | [`verify --config` on a crashed voter deletes the chunks of a confirmed commit](verify-collects-confirmed-commit.md) |
+| 2 | fixed | [A waiver is granted, and a voter may empty itself, on entries that another has only applied](applied-is-taken-for-saved.md) |
 | 2 | fixed | [One unreadable sector in the index stops an only primary, though parity covers it](bad-sector-in-index.md) |
 | 2 | fixed | [One damaged chunk under the last write keeps an only primary down, and `promote` cannot help](damaged-chunk-stops-only-primary.md) |
 | 2 | fixed | [While branches are deleted, a restarted replica never gets an import](deletes-starve-replica-fill.md) |

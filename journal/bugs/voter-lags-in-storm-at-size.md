@@ -16,7 +16,7 @@ of writes a second: it drops the entries that come meanwhile, and its window sta
 is a regression. It was not shown that the storm meets that part.
 
 **Fix.** Mending [two](busy-voter-stalls-at-cut-link.md) [faults](slow-disk-voter-never-catches-up.md) of the window was not enough. A voter now
-[applies what a majority has,](../confirming-at-the-majority.md) and takes entries while its disk is slow. The storm with 240 replicas has not been run since.
+[applies what a majority has,](../confirming-at-the-majority.md) and takes entries while its disk is slow. The storm with 240 replicas has not been run since, so "fixed" holds for this cause in the simulator and on a small cluster, and it is not shown that the storm had no other.
 
 **Test.** `TestAVoterWithASlowDiskCatchesUpWithManyWrites`, in `internal/primary/consensus`, and `TestASlowDiskAtTheLeaderDelaysNoWrite`, in
 `internal/verify/sim`. Each had an expected failure.
