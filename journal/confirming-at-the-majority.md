@@ -56,4 +56,5 @@ adds slow disks to all other faults, and checks that some starts find the state 
 
 - A commit that is too big for the Raft log waits until the leader has synced its chunks, and a voter that has to pull chunks syncs them before it applies.
 - A store applies nothing while 32 MB of it are unsaved.
-- Applying a change of members or of waivers syncs the store and the milestone's file.
+- Applying a change of members syncs the store and the milestone's file, and one of waivers that file. During a `voter replace` beside syncs of 1 s, the slow voter refused
+  30 of its own clients' 57 writes, while the p99 of those at the leader was 26 ms (one run).

@@ -138,10 +138,13 @@ func (a *applier) applyEntry(
 			a.transfer.Landed(shipment.ID, o.Position)
 		}
 	}
-	// After a restart a voter waits for every member that its disk names, and a join waits until each voter has saved its waiver.
-	after := a.machine.State()
-	if err == nil && (e.Membership != nil || after != before && !maps.Equal(after.Decided.Waivers, before.Decided.Waivers)) {
+	if err == nil && e.Membership != nil {
+		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
 		a.milestones.syncAndRecord(ctx)
+	} else if after := a.machine.State(); err == nil && after != before && !maps.Equal(after.Decided.Waivers, before.Decided.Waivers) {
+		// A join waits until each voter has saved its waiver. A failure shows in the store's own status.
+		a.spawn(func(ctx context.Context) { _ = a.store.Sync(ctx) })
+		a.milestones.recordMilestone(a.machine.Checkpoint(), a.seat.standing().Saved)
 	}
 	if errors.Is(err, store.ErrCorrupt) && a.skipDamage(ctx) {
 		return machine.Outcome{}, true, nil

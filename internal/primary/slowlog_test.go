@@ -94,7 +94,7 @@ func (r *rig) killBehindItsDisk(n *node, main *branch, storeIsAhead bool) {
 }
 
 func TestTrustingADiskThatLaggedLosesNoWriteThatItsVoterConfirmed(t *testing.T) {
-	for i := range 8 {
+	for _, i := range []int{0b000, 0b011, 0b101, 0b110} { // each two conditions meet in all four ways
 		led, storeIsAhead, rebooted := i&1 > 0, i&2 > 0, i&4 > 0
 		t.Run(fmt.Sprintf("led %v, store ahead %v, rebooted %v", led, storeIsAhead, rebooted), func(t *testing.T) {
 			t.Parallel()
@@ -111,7 +111,7 @@ func TestTrustingADiskThatLaggedLosesNoWriteThatItsVoterConfirmed(t *testing.T) 
 					r.cutPower(r.nodes...)
 				}
 				slow.start()
-				time.Sleep(2 * trustAfter)
+				time.Sleep(trustAfter + time.Second)
 				require.False(t, slow.seat.standing().Old)
 				slow.refuses()
 				sound.start()

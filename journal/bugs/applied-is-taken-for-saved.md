@@ -17,7 +17,7 @@ change. It stayed so until the next write, so after a reboot a copy from before 
 
 **Cause.** A voter used to apply only what its own Raft log had. The change found the places in package `consensus` that relied on that, and not those outside it.
 
-**Fix.** A waiver waits for every voter's store to be durable, and a voter syncs its store when it applies one. The report stops at what the Raft log has. A
+**Fix.** A waiver waits for every voter's store to be durable, and a voter begins a sync when it applies one. The report stops at what the Raft log has. A
 milestone that follows a sync of the store counts that as saved.
 
 **Test.** `TestNoWaiverIsGrantedBeforeEveryVoterHasSavedIt` and `TestTheMilestonesFileHasAChangeOfMembersThatTheRaftLogLacks`, in `internal/primary`, and
