@@ -42,6 +42,9 @@ An upsert's read of a row that it then changes is no longer listed among the rea
 This is near the second writer that was once refused. It differs in that it decides nothing: whatever could be refused, warned of or counted otherwise stays with the one writer.
 `TestForegoneRowsAreWrittenAndProtectedAsOthersAre` compares the two ways, with their footprints and locks. It found my one fault: a row that the transaction had added left without protecting its unique value.
 
+The run with low thresholds found a second. The parser accepts `REPLACE` with `ON DUPLICATE KEY UPDATE`, which the statement took for an upsert and its sketchers for a `REPLACE`. It is now refused, as in MySQL.
+An independent, model-run test then compared some 4,400 long writes with MySQL's. No row and no count of rows differed, but an answer counted at most 1,024 warnings, which is mended too.
+
 ## What each change gained
 
 | Change | Its stage, in ms for such an edit |
