@@ -34,8 +34,21 @@ type arrivals struct {
 
 type arrival struct {
 	packed chunk.Packed
-	// remote is set if the chunk came from another node for a query, and so counts as a miss of that query.
-	remote bool
+	// unread is nil unless the chunk came from another node for a query.
+	unread *atomic.Bool
+}
+
+// claimMiss is true for the first read of a chunk that came for a query. Later ones have waited for nobody, and a query
+// that believes it has goes the slow ways that spare round trips.
+func (a arrival) claimMiss() bool { return a.unread != nil && a.unread.Swap(false) }
+
+func newArrival(packed chunk.Packed, isMiss bool) arrival {
+	arrived := arrival{packed: slices.Clone(packed)}
+	if isMiss {
+		arrived.unread = new(atomic.Bool)
+		arrived.unread.Store(true)
+	}
+	return arrived
 }
 
 func (a *arrivals) get(addr chunk.Addr) arrival {
@@ -98,7 +111,7 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 		l.from = func() []string { return sources[1:] }
 		var remote bool
 		l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
-			arrivals.add(c.Addr, arrival{slices.Clone(packed), remote})
+			arrivals.add(c.Addr, newArrival(packed, remote))
 			return nil
 		}
 		// The chunks are registered before the goroutine starts, so that a query which goes on at once does not ask for

@@ -226,7 +226,7 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
 	if arrived := x.nearby.arrivals.get(addr); arrived.packed != nil {
 		data, err = arrived.packed.Unpack(nil)
-		return data, arrived.remote, err
+		return data, arrived.claimMiss(), err
 	}
 	if packed := x.awaitNearby(ctx, addr); packed != nil {
 		if data, err := packed.Unpack(nil); err == nil {
