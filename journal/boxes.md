@@ -87,6 +87,32 @@ takes 150 to 340 ms, of which 60 are the client's start. PostGIS takes 90 to 140
 `ST_Simplify` follows MySQL, which turns each shell counterclockwise and starts a ring at the vertex farthest from its first.
 It gave MySQL 9.6's text for 12,000 generated shapes, and six relations its answers for 8,000 pairs with a large polygon.
 
+## What an independent, model-run test found
+
+No row was missing or extra. (Where a hole sticks out of its shell, which is invalid, we count that part as inside, and MySQL does not.
+Of 320 relations with invalid large polygons that no longer fail, 319 give its answer.) It compared replicas with a scan and with MySQL, during edits, merges, resets and `ALTER`s, also without a
+key, at the poles and the date line, and with the file overwritten or cut. Two faults were mended:
+
+- **The file kept its rows and its room.** After `DROP DATABASE` and `gc --full` a node still had 390,000 lines of it with the names
+  of deleted roads. It gave way to a filling disk only at its next write, and counted towards a tight one, which shortens the cluster's log. Now a requested
+  full pass empties it, as does the node's look at its disk each second, and it counts as free. Regular passes leave it, since each would cost a cold start.
+- **A replica that keeps a part seldom used its boxes.** A prefetched chunk counted as a miss of *every* query that read it, until
+  nothing had arrived for 3 s. Such a query sends scouts, and passes boxes by. Now only the first read counts, which also mends the hit rate. Letting cold
+  reads earn credit too gained about a tenth, within the noise, and was dropped.
+
+| µs for a window of ten among 400,000 lines, one run each | 101 to 500 | To 1,000 | To 2,000 | To 3,000 | 5,001 to 10,000 |
+|---|--:|--:|--:|--:|--:|
+| After a start, sieve | 712 | 475 | 417 | | 346 |
+| Boxes | 2,224 | 893 | 367 | | 65 |
+| `keep = []` and 16 MiB of cache, sieve | 7,269 | 6,245 | 5,675 | 5,589 | |
+| Boxes, before the mend | 18,774 | 19,451 | 17,936 | 8,893 | |
+| After it | 16,145 | 12,897 | 8,393 | 3,208 | |
+| All rows and 4 MiB of cache, sieve | 6,625 | 6,707 | 6,277 | | |
+| Boxes | 10,738 | 10,649 | 10,667 | 10,156 | |
+
+A start has no cheap mend. Building is 83% of its time, and has no large part: finding rows 24%, their boxes 15%, their cells 12%, arranging
+7%. The sieve's total is passed after some 5,000 windows. With a cache of a fifteenth of the boxes' bytes, packs are built again and again.
+
 ## What is left
 
 - A start, and a commit of more than 8,000 to 16,000 rows, lose all packs. Building them again takes some 5 µs for each row of the

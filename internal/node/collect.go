@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/replication/follower"
@@ -21,8 +22,13 @@ type collector struct {
 	tight atomic.Bool
 }
 
+// checkTightness lets boxes cost neither a write nor a day of the log.
 func (i *instance) checkTightness() {
-	if tight := i.store.IsTight(i.Status().CacheBytes); !i.collector.tight.Swap(tight) && tight {
+	boxes := i.sql.BoxFile()
+	if boxes.Bytes() > 0 && disk.CheckScratch(disk.System, i.Config().Data, 0) != nil {
+		boxes.Empty()
+	}
+	if tight := i.store.IsTight(i.Status().CacheBytes + boxes.Bytes()); !i.collector.tight.Swap(tight) && tight {
 		i.logger.Warn("the disk is filling; with min_history = auto, the cluster now shortens its log, a day at a time, down to one")
 	}
 }
@@ -59,7 +65,11 @@ func (i *instance) collectRegularly(ctx context.Context) {
 }
 
 // collect serves `relaychain gc`. A full pass runs at full speed, since the operator is waiting for the space.
+// It also takes the boxes off the disk, since those may have copies of deleted rows.
 func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest) (store.Collected, error) {
+	if request.Full && !request.DryRun {
+		i.sql.BoxFile().Empty()
+	}
 	return i.runPass(ctx, store.CollectOptions{Full: request.Full, DryRun: request.DryRun, Hurry: request.Full})
 }
 

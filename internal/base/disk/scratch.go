@@ -25,6 +25,14 @@ func CheckScratch(filesystem FS, dir string, bytes int64) error {
 	return nil
 }
 
+// Spare is a temporary file whose contents can be made again.
+type Spare interface {
+	// Bytes is about the room that it takes.
+	Bytes() int64
+	// Empty gives that back. The file may then grow again.
+	Empty()
+}
+
 // ScratchFile is a temporary file whose writes pass CheckScratch. One goroutine writes it.
 type ScratchFile struct {
 	file *os.File

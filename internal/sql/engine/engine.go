@@ -26,6 +26,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/variables"
 	"github.com/sirupsen/logrus"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -127,6 +128,9 @@ func New(config Config) *Engine {
 
 // Library gives go-mysql-server's engine, for its own test suite. Statements must still go through a Session.
 func (e *Engine) Library() *gms.Engine { return e.gms }
+
+// BoxFile is vcs.Repo.BoxFile.
+func (e *Engine) BoxFile() disk.Spare { return e.repo.BoxFile() }
 
 // configureProcess sets what go-mysql-server keeps in globals. It is the same for every engine.
 var configureProcess = sync.OnceFunc(func() {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -308,6 +309,9 @@ func (s *Server) forget(socket *socket, how ending) {
 
 // NewGuest stands in for a session of a follower, on a voter.
 func (s *Server) NewGuest() access.Guest { return s.engine.NewGuest() }
+
+// BoxFile has the copies of rows that searches by place have made.
+func (s *Server) BoxFile() disk.Spare { return s.engine.BoxFile() }
 
 // Reconfigured follows a change of the node's settings.
 func (s *Server) Reconfigured() { engine.PublishReadOnly(s.options.Node) }

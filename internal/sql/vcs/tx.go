@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -52,6 +53,7 @@ type Repo struct {
 	tempDir   string
 	nodes     *tree.Cache
 	tables    *table.Cache
+	boxFile   disk.Spare
 	homes     *addrcache.Cache[home]
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
@@ -68,7 +70,6 @@ type Repo struct {
 // Each may also have maxBytes of temporary files in tempDir.
 func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	tables := table.NewCache(cacheBytes)
-	tables.Boxes().SpillTo(tempDir, cacheBytes)
 	caching := node.Caching()
 	if caching != nil {
 		caching.Consult(tables.Holds)
@@ -77,6 +78,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 		node: node, caching: caching,
 		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
 		sequencer: node.Sequencer(), tempDir: tempDir, timeline: repo.NewTimeline(),
+		boxFile: tables.Boxes().SpillTo(tempDir, cacheBytes),
 	}
 	r.rivals.repo = r
 	r.mirroring, _ = node.(repo.Mirroring)
@@ -89,6 +91,9 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	}
 	return r
 }
+
+// BoxFile has the copies of rows that searches by place have made.
+func (r *Repo) BoxFile() disk.Spare { return r.boxFile }
 
 // Owner is the session that a transaction belongs to.
 type Owner interface {

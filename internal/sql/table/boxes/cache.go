@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
 )
@@ -85,9 +86,10 @@ func NewCache(maxBytes int64, pages *tree.Cache) *Cache {
 
 // SpillTo lets pages go to a file without a name in dir, of a size that suits a node's cache. It must come before any
 // other use.
-func (c *Cache) SpillTo(dir string, cacheBytes int64) {
+func (c *Cache) SpillTo(dir string, cacheBytes int64) disk.Spare {
 	const leastBytes, timesTheCache = 512 << 20, 8
 	c.file = &ring{dir: dir, size: max(leastBytes, timesTheCache*cacheBytes)}
+	return c.file
 }
 
 // once calls build unless another search is building that pack. Then it waits for the end of that, which costs no

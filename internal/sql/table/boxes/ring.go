@@ -20,6 +20,8 @@ type ring struct {
 	file *os.File
 	size int64
 	end  atomic.Int64
+	// taken is read without mu, which a slow disk may hold.
+	taken atomic.Int64
 }
 
 // write returns the position of data, or -1.
@@ -35,15 +37,35 @@ func (r *ring) write(data []byte) int64 {
 		position += r.size - position%r.size
 	}
 	if disk.CheckScratch(disk.System, r.dir, length) != nil { // the node's data needs the room more
-		r.end.Store(position + r.size)
-		_ = r.file.Truncate(0)
+		r.empty()
 		return -1
 	}
 	r.end.Store(position + length)
+	r.taken.Store(min(r.size, r.taken.Load()+length))
 	if _, err := r.file.WriteAt(data, position%r.size); err != nil {
 		return -1
 	}
 	return position
+}
+
+// Bytes implements disk.Spare.
+func (r *ring) Bytes() int64 { return r.taken.Load() }
+
+// Empty implements disk.Spare.
+func (r *ring) Empty() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.empty()
+}
+
+// empty goes on by a whole turn, which outdates every position.
+func (r *ring) empty() {
+	if r.taken.Load() == 0 {
+		return
+	}
+	if r.end.Add(r.size); r.file.Truncate(0) == nil {
+		r.taken.Store(0)
+	}
 }
 
 func (r *ring) open() bool {
