@@ -73,8 +73,14 @@ The branch has one new row and one edit. These are the least and the most of six
 
 The last rewrites two tables, the base and one side. `dolt_schema_diff` took 1 to 4 ms at both sizes.
 
+## An independent check
+
+A model-run test wrote its own judge from the manual, with both sides editing and migrating a child and its parent, also in Dolt. Besides the placeholder above, it found no wrong cell.
+It found that a foreign key clashed if one side renamed a table and the other its second table or its column, and that the preview was empty before any clash over a key's definition or a name. Both are mended.
+
 ## What is left
 
+- A backfill that changed no row which is still there leaves no sign, so a new row gets the placeholder.
 - A copy that is created under another name and swapped in still clashes. The unreleased tree paired it by name if its rows proved it; those tests were not taken.
 - Sides that narrowed a type alike keep main's stricter rule, so two cases of that tree's tests now expect a clash.
 - Each side dropping another column clashes. It would need the guards of lost values to run in both directions.

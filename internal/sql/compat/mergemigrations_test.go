@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -122,6 +123,25 @@ func TestAMergeDoesNotGuessAtZonesOrAtWhichKeysAreEqual(t *testing.T) {
 		"zone": {one: steps(alter("MODIFY seen TIMESTAMP")), other: edit, clash: "seen to or from TIMESTAMP"},
 		"key":  {one: steps(alter("MODIFY id VARCHAR(9) COLLATE utf8mb4_general_ci")), other: edit, clash: "its key id"},
 	})
+}
+
+func TestATablesRenameIsNoChangeOfItsForeignKey(t *testing.T) {
+	server := compattest.Ours(t)
+	for constraint, name := range map[string]string{"CONSTRAINT on_road": "on_road", "": "signs_ibfk_1"} {
+		for edit, want := range map[string]string{
+			"RENAME TABLE t TO ways":                      "FOREIGN KEY (`road`) REFERENCES `ways` (`id`)",
+			"ALTER TABLE signs RENAME COLUMN road TO way": "FOREIGN KEY (`way`) REFERENCES `t` (`id`)",
+		} {
+			for into, from := range map[string]string{"main": "edit", "edit": "main"} {
+				conn := server.Fresh(t)
+				conn.Must(t, twoRoads...)
+				conn.Must(t, "CREATE TABLE signs (id INT PRIMARY KEY, road INT, "+constraint+" FOREIGN KEY (road) REFERENCES t (id))",
+					"CALL dolt_branch('edit')", "RENAME TABLE signs TO posts", "USE `db/edit`", edit, "USE `db/"+into+"`", "CALL dolt_merge('"+from+"')")
+				assert.Contains(t, conn.Ask("SHOW CREATE TABLE posts"), want, edit)
+				assert.Contains(t, conn.Ask("INSERT INTO posts VALUES (9, 9)"), strings.Replace(name, "signs", "posts", 1), edit)
+			}
+		}
+	}
 }
 
 func TestForeignKeysFollowAMigration(t *testing.T) {

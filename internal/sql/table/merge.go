@@ -174,6 +174,11 @@ func (m *merger) merge(ctx *sql.Context) error {
 	return m.mergeForeignKeys(ctx)
 }
 
+func (m *merger) clashOfName(table, reason string) error {
+	m.trial.noteTable(table, reason)
+	return m.clash("table %s: %s", table, reason)
+}
+
 // refuseHiddenViews catches a view and a table of one name, unless one side had both already.
 func (m *merger) refuseHiddenViews(ctx *sql.Context) error {
 	views, err := m.root.AllViews(ctx)
@@ -195,7 +200,7 @@ func (m *merger) refuseHiddenViews(ctx *sql.Context) error {
 		if err != nil {
 			return err
 		} else if hidden {
-			return m.clash("table %s: the other side has a view of that name", view.Name)
+			return m.clashOfName(view.Name, "the other side has a view of that name")
 		}
 	}
 	return nil
@@ -219,7 +224,7 @@ func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
 	for _, name := range added {
 		if slices.ContainsFunc(names,
 			func(other string) bool { return other != name && strings.EqualFold(other, name) }) {
-			return m.clash("table %s: both sides created it, in different letter case", name)
+			return m.clashOfName(name, "both sides created it, in different letter case")
 		}
 	}
 	return err

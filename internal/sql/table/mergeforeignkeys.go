@@ -62,9 +62,7 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 // clashOfKey is for a key's definition. A preview counts it against the schema of the child.
 func (m *merger) clashOfKey(key serial.ForeignKey, reason string) error {
 	reason = fmt.Sprintf("foreign key %s: %s", key.Name, reason)
-	if m.trial != nil {
-		m.trial.found.add(key.Child.Table, wholeTable, brokenRow{reason: reason})
-	}
+	m.trial.noteTable(key.Child.Table, reason)
 	return m.clash("%s", reason)
 }
 

@@ -168,6 +168,9 @@ func (m *merger) mergeKeyLists(ctx *sql.Context, base, ours, theirs []serial.For
 	}
 	var pairing keyPairing
 	old, our, their := pairing.add(onBase), pairing.add(byUs), pairing.add(byThem)
+	if err := m.evenOutRenames(ctx, old.keys, our.keys, their.keys); err != nil {
+		return ours, err
+	}
 	merged, err := m.mergeKeysByName(old.keys, our.keys, their.keys)
 	if err != nil || len(m.clashes) > 0 {
 		return ours, err

@@ -104,17 +104,39 @@ func (m *merger) withLaterNames(ctx *sql.Context, keys, ours, theirs []serial.Fo
 			continue
 		}
 		child := key.Child.Table
-		for _, end := range []*serial.ForeignKeyEnd{&key.Child, &key.Parent} {
-			if len(end.Tags) == 0 { // it waits for whichever table has that name
-				continue
-			}
-			if err := m.renameEnd(ctx, end); err != nil && !isBadDefinition(err) {
-				return err
-			}
+		if err := m.renameEnds(ctx, key); err != nil {
+			return err
 		}
 		if key.Child.Table != child && isNumbered(*key) {
 			key.Name = key.Child.Table + keyNumber.FindString(key.Name)
 			*key = withFreeNumber(*key, slices.Concat(keys[:i], keys[i+1:]))
+		}
+	}
+	return nil
+}
+
+// evenOutRenames gives the tables' later names to all versions of a key that both sides have changed and kept, so that a table's
+// rename alone is no change of the key.
+func (m *merger) evenOutRenames(ctx *sql.Context, base, ours, theirs []serial.ForeignKey) error {
+	for i, key := range base {
+		our, their := foreignKeyNamed(ours, key.Name), foreignKeyNamed(theirs, key.Name)
+		if our < 0 || their < 0 || sameForeignKey(ours[our], key) || sameForeignKey(theirs[their], key) {
+			continue
+		}
+		if err := cmp.Or(m.renameEnds(ctx, &base[i]), m.renameEnds(ctx, &ours[our]), m.renameEnds(ctx, &theirs[their])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merger) renameEnds(ctx *sql.Context, key *serial.ForeignKey) error {
+	for _, end := range []*serial.ForeignKeyEnd{&key.Child, &key.Parent} {
+		if len(end.Tags) == 0 { // it waits for whichever table has that name
+			continue
+		}
+		if err := m.renameEnd(ctx, end); err != nil && !isBadDefinition(err) {
+			return err
 		}
 	}
 	return nil

@@ -46,6 +46,13 @@ func (t *trial) note(table string, l *layout.Layout, key []byte, reason string) 
 	return nil
 }
 
+// noteTable is for a clash that shows only once all tables are merged. It may be called on nil.
+func (t *trial) noteTable(table, reason string) {
+	if t != nil {
+		t.found.add(table, wholeTable, brokenRow{reason: reason})
+	}
+}
+
 // noteConflict may be called on nil.
 func (t *trial) noteConflict() {
 	if t != nil {
