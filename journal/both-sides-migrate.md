@@ -76,7 +76,8 @@ The last rewrites two tables, the base and one side. `dolt_schema_diff` took 1 t
 ## An independent check
 
 A model-run test wrote its own judge from the manual, with both sides editing and migrating a child and its parent, also in Dolt. Besides the placeholder above, it found no wrong cell.
-It found that a foreign key clashed if one side renamed a table and the other its second table or its column, and that the preview was empty before any clash over a key's definition or a name. Both are mended.
+It found that a foreign key clashed if one side renamed a table and the other its second table or its column, and that the preview was empty before any clash over a key's definition or a name.
+A delete also clashed with a row that had only got a placeholder, if both sides had migrated, so a winner could bring that row back. All three are mended.
 
 ## What is left
 

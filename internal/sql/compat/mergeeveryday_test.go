@@ -38,6 +38,21 @@ func TestANewRowGetsTheDefaultWithWhichARequiredColumnWasAdded(t *testing.T) {
 	assert.Equal(t, merged, conn.Ask("SELECT * FROM t"))
 }
 
+func TestARowThatOnlyGotAPlaceholderMayBeDeletedByTheOtherSide(t *testing.T) {
+	filled := append(addField[:2:2], "UPDATE t SET w = 6 WHERE id = 1")
+	narrowed, second := alter("MODIFY v SMALLINT"), steps(alter("ADD x INT NOT NULL DEFAULT 7"), alter("ALTER x DROP DEFAULT"))
+	checkForks(t, append(twoRoads[:2:2], newRoad), map[string]forked{
+		"untouched": {one: filled, other: steps(narrowed, "DELETE FROM t WHERE id > 1"), rows: "1,1000,road,6"},
+		"filled":    {one: filled, other: steps(narrowed, "DELETE FROM t WHERE id = 1"), clash: "one side deleted it"},
+		"edited":    {one: append(filled[:3:3], "UPDATE t SET v = 4"), other: steps(narrowed, "DELETE FROM t WHERE id = 2"), clash: "one side deleted it"},
+		"on both sides": {
+			one:   append(filled[:3:3], "DELETE FROM t WHERE id = 2"),
+			other: append(second, "UPDATE t SET x = 8 WHERE id = 1", "DELETE FROM t WHERE id = 3", alter("MODIFY x INT NOT NULL FIRST")),
+			rows:  "8,1,1000,road,6",
+		},
+	})
+}
+
 func TestABranchThatRanOnlyTheFirstOfTwoMigrationsMerges(t *testing.T) {
 	added, own := alter("ADD w INT"), "INSERT INTO t (id, w) VALUES (3, 9)"
 	checkForks(t, twoRoads, map[string]forked{

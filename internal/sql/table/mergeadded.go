@@ -186,3 +186,28 @@ func (r *rowMerger) dropInvented(from *layout.Layout, values sql.Row) (dropped b
 	}
 	return dropped
 }
+
+// placeholders has, by tag, the value that every old row got in a new column, and that no new row may be given.
+type placeholders map[uint64]any
+
+// withPlaceholders takes the versions of a row that one side has deleted, in our layout. If the other side's has only got
+// placeholders, it returns that as the base, so that the delete meets no edit.
+func (r *rowMerger) withPlaceholders(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
+	kept, keeper := ours, r.ours.layout
+	if theirs.Exists() {
+		kept, keeper = theirs, r.theirs.layout
+	}
+	for i, c := range r.ours.layout.Columns {
+		isSame, err := r.writer.coder.Same(ctx, i, base, kept)
+		if err != nil {
+			return base, err
+		} else if isSame || c.Generated || sameColumn(r.ours.layout, i, keeper) < 0 {
+			continue
+		}
+		want, isPlaceholder := r.placeholders[c.Tag]
+		if value, err := (cell{r.writer.coder, i, kept}).value(ctx); err != nil || !isPlaceholder || !isSameValue(ctx, value, want) {
+			return base, err
+		}
+	}
+	return kept, nil
+}

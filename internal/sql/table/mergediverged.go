@@ -26,6 +26,8 @@ type migration struct {
 	starts map[uint64]string
 	// isExact is false if a required column has no such default, so that all rows of the side look edited.
 	isExact bool
+	// placeholders has the first defaults of those columns, if they were constants.
+	placeholders placeholders
 	// obstacle is nil if the migration can be run.
 	obstacle error
 }
@@ -186,7 +188,7 @@ func (d *divergence) checkDefaults(ctx *sql.Context) error {
 
 // migrationOf takes a side, and the layout of the other.
 func (d *divergence) migrationOf(ctx *sql.Context, side *contents, k *kinship, other *layout.Layout) (migration, error) {
-	m, l := migration{starts: map[uint64]string{}, isExact: true}, side.layout
+	m, l := migration{starts: map[uint64]string{}, isExact: true, placeholders: placeholders{}}, side.layout
 	for _, old := range d.base.layout.Columns {
 		if l.ColumnByTag(old.Tag) < 0 && other.ColumnByTag(old.Tag) >= 0 {
 			m.obstacle = disagreement("column %s must first be dropped on both", old.Name)
@@ -205,6 +207,12 @@ func (d *divergence) migrationOf(ctx *sql.Context, side *contents, k *kinship, o
 			m.starts[c.Tag] = nullDefault
 		case !isShared && isRequired(&fresh.Columns[i]):
 			m.starts[c.Tag], m.isExact = nullDefault, m.isExact && startOf(first) == nullDefault
+			if first.Default != "" && !hasVaryingDefault(first) && len(layout.ColumnsIn(first.Default)) == 0 {
+				value, err := newCoder(start, d.name, &d.root.storage).Default(ctx, i, make(sql.Row, len(l.Columns)))
+				if m.placeholders[c.Tag] = value; err != nil {
+					return m, err
+				}
+			}
 		case isShared || startOf(first) == startOf(&fresh.Columns[i]) && !hasVaryingDefault(first) && len(layout.ColumnsIn(first.Default)) == 0:
 			m.starts[c.Tag] = startOf(first)
 		default:
@@ -312,7 +320,7 @@ func (d *divergence) migrate(ctx *sql.Context, m migration) error {
 		return err
 	}
 	d.byUs, d.byThem = d.byUs.carriedOver(d.base.layout, d.ours.layout, common, own), kinship{}
-	d.base, d.ours, d.theirs = base, ours, theirs
+	d.base, d.ours, d.theirs, d.placeholders = base, ours, theirs, m.placeholders
 	return nil
 }
 

@@ -35,6 +35,8 @@ type rowMerger struct {
 	start *coder
 	// fresh gives them the values for a row that only theirs has. It is nil until findFresh.
 	fresh *coder
+	// placeholders is for the columns that a divergence has left NULL in the base.
+	placeholders placeholders
 	// narrowed has the columns that ours has given a type which lacks some of their values.
 	narrowed narrowing
 	// few has their differences if those are not many, and is otherwise nil.
@@ -326,6 +328,9 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		}
 	}
 	ours, identified, err := r.findOurs(ctx, base, theirs)
+	if err == nil && len(r.placeholders) > 0 && base.Exists() && ours.Exists() != theirs.Exists() {
+		base, err = r.withPlaceholders(ctx, base, ours, theirs)
+	}
 	if err != nil {
 		return ours, merged, err
 	}
