@@ -103,6 +103,7 @@ func (m *mergeModel) note(table modelTable, merged ...*modelCommit) {
 	c.rows, c.ancestors = map[string]modelRow{}, map[*modelCommit]bool{c: true}
 	answer := m.conn.Ask("SELECT " + table.columnList() + " FROM " + table.name)
 	require.NotContains(m, answer, "error", "%v", m)
+	require.Len(m, strings.Split(m.conn.Ask("SHOW COLUMNS FROM "+table.name), ";"), 1+len(table.columns), "%v", m)
 	for row := range strings.FieldsSeq(strings.ReplaceAll(answer, ";", "")) {
 		values := strings.Split(row, ",")
 		c.rows[values[0]] = modelRow{}
