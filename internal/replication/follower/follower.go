@@ -242,7 +242,10 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.logProblems(now)
 	f.publishFreshness()
 	route := f.core.Route()
-	route.Lacking, route.Refilling = f.ReadsThrough(), f.core.NoteWhole(now, f.store.WholeAt())
+	route.Lacking = f.ReadsThrough()
+	if wholeAt := f.store.WholeAt(); f.core.NoteWhole(now, wholeAt) {
+		route.Refilling, route.WholeAt = true, wholeAt
+	}
 	route.Reclaims = f.noteReclaims(route)
 	// A new route wakes every node below. These fields change often, so they travel with the next heartbeat instead.
 	f.route.Delay, f.route.Lacking, f.route.Receiving = route.Delay, route.Lacking, route.Receiving

@@ -67,8 +67,8 @@ type discovery struct {
 	appraiser appraiser
 	// listedSoundAt is when a listed upstream was last sound, and anySoundAt when any was.
 	listedSoundAt, anySoundAt time.Duration
-	// ledAt is when an upstream last had a way to a leader.
-	ledAt time.Duration
+	// ledAt is when an upstream last had a way to a leader. returnedAt is when one did after a longOutage, or the node began.
+	ledAt, returnedAt time.Duration
 	// borrowing says that the listed upstreams have been unsound for too long.
 	borrowing bool
 	// known has the distributors that were ever dialled, by address.
@@ -122,13 +122,18 @@ func (d *discovered) endTrial(now, strain time.Duration, isSound, byRelay bool) 
 }
 
 func newDiscovery(now time.Duration, where *locality, by appraiser) discovery {
-	return discovery{locality: where, appraiser: by, listedSoundAt: now, anySoundAt: now, ledAt: now, known: map[string]*discovered{}}
+	return discovery{
+		locality: where, appraiser: by, listedSoundAt: now, anySoundAt: now, ledAt: now, returnedAt: now, known: map[string]*discovered{},
+	}
 }
 
 // noteSoundness records which upstreams are sound, and whether the node must borrow.
 func (d *discovery) noteSoundness(now time.Duration, upstreams []*upstream) {
 	for _, u := range upstreams {
 		if u.routed(now) {
+			if now-d.ledAt >= longOutage {
+				d.returnedAt = now
+			}
 			d.ledAt = now
 		}
 		switch {

@@ -39,6 +39,11 @@ func (f Freshness) Within(now, bound time.Duration) bool {
 	return f.Settled != 0 && now-f.CurrentAt <= bound
 }
 
+// wasAway reports whether the node was last current longer ago than its asks explain.
+func (f Freshness) wasAway(now time.Duration) bool {
+	return f.Settled != 0 && !f.Within(now, maxAskInterval+behindAfter)
+}
+
 type freshness struct {
 	Freshness
 	last Ask

@@ -18,8 +18,7 @@ func (f *Follower) lineIsFull(to *upstream) bool {
 // sockets could hold megabytes ahead of the next proof. A node that lacks data shares a long link with its own fill, and
 // one that has been away with those that stood in for it.
 func (f *Follower) isNarrow(u *upstream) bool {
-	wasAway := f.freshness.Settled != 0 && !f.freshness.Within(f.now, maxAskInterval+behindAfter)
-	return f.lineIsFull(u) || u.shortestTrip >= localTrip && (wasAway || f.isLate() || f.freshness.refill.hasGap)
+	return f.lineIsFull(u) || u.shortestTrip >= localTrip && (f.freshness.wasAway(f.now) || f.isLate() || f.freshness.refill.hasGap)
 }
 
 // isLate reports whether entries are reaching the node too late to wait for any bundles.

@@ -73,6 +73,8 @@ type Route struct {
 	Seeking bool `cbor:"22,keyasint,omitempty"`
 	// OwnDelay is how long entries wait inside the sender. A follower gives zero if that cannot matter. Delay leaves it out.
 	OwnDelay time.Duration `cbor:"23,keyasint,omitempty"`
+	// WholeAt is the position at which a sender that is Refilling last had all its data.
+	WholeAt reflog.Position `cbor:"24,keyasint,omitempty"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 )
@@ -18,13 +19,28 @@ import (
 // stalledAfter is how long an upstream that lags may get no new entry before it has stopped making progress.
 const stalledAfter = 3 * HeartbeatInterval
 
+const (
+	// longOutage is more time without any way to a leader than an election takes. What a node misses in it is no upstream's fault.
+	longOutage = 5 * time.Second
+	// rejoinsWithin is how much later than its replicas a relay may notice that such an outage is over.
+	rejoinsWithin = 3 * time.Second
+)
+
+// patienceAtHome is for how long a near upstream that makes progress may keep the node behind.
+func (f *Follower) patienceAtHome() time.Duration { return f.config.Settings.MaxStaleness * 2 / 3 }
+
+// isCatchingUp reports whether the node is behind by what it has just missed.
+func (f *Follower) isCatchingUp() bool {
+	return f.now-f.discovery.returnedAt < f.patienceAtHome() && f.freshness.wasAway(f.now)
+}
+
 // nearOneServes reports whether the node has a near upstream that makes progress, however late. The narrow place is then
 // likely to be the region's link, and to take from afar would only slow that upstream further.
 //
 // It may also be the upstream's own line. So the node does look further once it has used up two thirds of max_staleness,
 // unless a far parent has lately proved too slow as well.
 func (f *Follower) nearOneServes() bool {
-	outdated := f.now-max(f.freshness.CurrentAt, f.began) >= f.config.Settings.MaxStaleness*2/3
+	outdated := f.now-max(f.freshness.CurrentAt, f.discovery.returnedAt) >= f.patienceAtHome()
 	if outdated && f.now >= f.farWasSlow.Until() {
 		return false
 	}
@@ -60,6 +76,8 @@ func (f *Follower) makesProgress(u *upstream) bool {
 	switch {
 	case f.now-u.heardAt >= quietAfter || f.holdsUp(u) || u.probation.lasts(f.now):
 		return false
+	case f.useOf(u) == forEntries && f.isCatchingUp() && f.now-f.discovery.returnedAt < rejoinsWithin:
+		return true
 	case f.now < f.farWasSlow.Until() && f.useOf(u) != useless && f.now-u.advancedAt < f.config.Settings.MaxStaleness/3:
 		return true // the siblings that have yet to come home may be starving it
 	case f.useOf(u) < forSnapshot:

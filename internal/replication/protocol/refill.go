@@ -33,8 +33,14 @@ func (f *Follower) NoteWhole(now time.Duration, wholeAt reflog.Position) (refill
 	return wholeAt < state.staleAt
 }
 
-// holdsUp reports whether the data of new commits would come late through u. A node that has no data itself stays with
-// a relay that is refilling, since one copy then serves both.
+// holdsUp reports whether the data of new commits would come late through u.
 func (f *Follower) holdsUp(u *upstream) bool {
-	return u.offer.Route.Refilling && f.freshness.refill.wholeAt > 0
+	return u.offer.Route.Refilling && !f.freshness.refill.isSharedWith(&u.offer)
+}
+
+// isSharedWith reports whether one copy serves both the node and an upstream that is refilling. It does if the node has no
+// data, or was away too, and lacks at least half as many entries' data.
+func (r *refill) isSharedWith(offer *Offer) bool {
+	theirs, wasAway := offer.Route.WholeAt, r.wasStale || r.wholeAt < r.staleAt
+	return r.wholeAt == 0 || wasAway && theirs > 0 && 2*r.wholeAt <= theirs+offer.Head.Position
 }

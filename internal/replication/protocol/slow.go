@@ -85,6 +85,8 @@ type detours struct {
 	parent    *parent
 	// ownDelay and lag are the follower's. lag includes the wait for detached bundles.
 	ownDelay, lag time.Duration
+	// isCatchingUp says that it has a backlog, which would take a far upstream no less long than the one at home.
+	isCatchingUp bool
 }
 
 // showsAFullLink reports whether the follower lags by more than u explains.
@@ -138,7 +140,7 @@ func (d detours) leadsRound(by, u *upstream) bool {
 	}
 	// One more copy would enter the region, which must serve all siblings.
 	isWorthATrial := d.now >= u.noWayRound.Until() || u.offer.Route.OwnDelay > behindAfter
-	return isWorthATrial && d.howShared(d.now, by, by) == sharedFar && !d.showsAFullLink(u)
+	return isWorthATrial && !d.isCatchingUp && d.howShared(d.now, by, by) == sharedFar && !d.showsAFullLink(u)
 }
 
 // hasSoundSpare reports whether the node lists a sound upstream besides u, and so would not borrow.

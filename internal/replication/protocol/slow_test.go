@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -24,6 +25,8 @@ func (h *starvedHost) Waits(time.Duration) Waits { return Waits{ForCPU: h.forCPU
 type twoWays struct {
 	*Follower
 	first, second Route
+	// secondTrip is the round trip to the second. That to the first takes no time.
+	secondTrip time.Duration
 }
 
 func newTwoWays(ownDelay time.Duration) *twoWays {
@@ -45,7 +48,7 @@ func (w *twoWays) pass(d time.Duration) (away time.Duration) {
 		for i, route := range []Route{w.first, w.second} {
 			u := w.upstreams[i]
 			w.Offered(now, u.address, Offer{
-				Sequence: u.offer.Sequence + 1, At: now, Echo: now, Subscription: u.subscription.number, Route: route,
+				Sequence: u.offer.Sequence + 1, At: now, Echo: now - time.Duration(i)*w.secondTrip, Subscription: u.subscription.number, Route: route,
 			})
 		}
 		if w.parent.address == "second" {
@@ -115,5 +118,51 @@ func TestToBeBehindIsOwnDelayOnlyWithoutRest(t *testing.T) {
 			d.update(now, Waits{Unrested: c.unrested}, c.behind)
 		}
 		assert.Equal(t, c.own, d.published, name)
+	}
+}
+
+func TestOneCopyServesARefillingRelayAndOnlyThoseThatLackAsMuch(t *testing.T) {
+	const head = 1000
+	for name, c := range map[string]struct {
+		own      refill
+		theirs   reflog.Position
+		isShared bool
+	}{
+		"the node is empty":              {theirs: 500, isShared: true},
+		"both were away":                 {own: refill{wholeAt: 520, staleAt: 900}, theirs: 500, isShared: true},
+		"the node is still stale":        {own: refill{wholeAt: 520, staleAt: 520, wasStale: true}, theirs: 500, isShared: true},
+		"the relay was away much longer": {own: refill{wholeAt: 800, staleAt: 900}, theirs: 500},
+		"the relay was wiped":            {own: refill{wholeAt: 100, staleAt: 900}},
+		"the node was not away":          {own: refill{wholeAt: 999}, theirs: 998},
+	} {
+		offer := Offer{Route: Route{Refilling: true, WholeAt: c.theirs}}
+		offer.Head.Position = head
+		assert.Equal(t, c.isShared, c.own.isSharedWith(&offer), name)
+	}
+}
+
+func TestAReplicaBearsWithASlowRelayOnlyWhileBothCatchUp(t *testing.T) {
+	const maxStaleness = 30 * time.Second
+	for name, c := range map[string]struct{ outage, borneFor time.Duration }{
+		"an election":   {outage: longOutage - time.Second},
+		"a long outage": {outage: time.Minute, borneFor: maxStaleness * 2 / 3},
+	} {
+		f := NewFollower(0, Config{
+			Self:     status.Self{Name: "replica", Role: status.Replica},
+			Settings: Settings{Upstreams: []string{"first", "second"}, MaxStaleness: maxStaleness, Discover: true},
+		}, &idleHost{})
+		f.Connected(0, "first", "first")
+		f.Connected(0, "second", "second")
+		home, far := Route{Path: []string{"voter", "first"}}, Route{Path: []string{"voter", "second"}}
+		w := &twoWays{Follower: f, first: home, second: far, secondTrip: 80 * ms}
+		w.pass(maxStaleness)
+		f.freshness.Freshness = Freshness{Settled: 1, CurrentAt: f.now}
+		w.first, w.second = Route{}, Route{}
+		w.pass(c.outage)
+		w.first, w.second = home, far
+		w.pass(TickInterval)
+		w.first.OwnDelay = time.Second
+		const watched = 25 * time.Second
+		assert.InDelta(t, c.borneFor.Seconds(), (watched - w.pass(watched)).Seconds(), 0.5, name)
 	}
 }

@@ -59,3 +59,32 @@ func TestARegionThatReturnsAfterManyChangesShowsThemBeforeItHasTheirData(t *test
 		r.requireWell(smallCommit)
 	})
 }
+
+// The relay has a backlog, and then lacks its data. But so do the replicas, and no other upstream has less for them.
+func TestARegionThatWasCutOffCatchesUpByItsRelayAlone(t *testing.T) {
+	for list, spares := range spareLists {
+		t.Run(list, func(t *testing.T) {
+			inRegion(t, spares, func(r *region) {
+				r.keepReplicas(4)
+				r.mayRefuse = true
+				onEntrance := func(do func(*wire)) {
+					for _, n := range r.nodes[2:] {
+						for _, far := range []string{"voter0", "east", "west"} {
+							do(r.wire(r.dice, n.Name, far))
+						}
+					}
+				}
+				onEntrance((*wire).cut)
+				r.write(smallCommit, 0.4, 35*time.Second)
+				onEntrance((*wire).mend)
+				for end := r.now + 22*time.Second; r.now < end; { // the backlog needs 16 s
+					r.write(smallCommit, 0.1, time.Millisecond)
+					for _, n := range r.replicas {
+						r.requireParent(n, r.relay.Name)
+					}
+				}
+				r.requireWell(smallCommit)
+			})
+		})
+	}
+}
