@@ -55,6 +55,11 @@ func TestTheWorstLagAndItsCause(t *testing.T) {
 			"100ms on replica, by replica"},
 		"a relay that passes entries on late": {chain(3, 10, 100), func(n []status.Member) { n[relay].OwnDelay = 80 * ms },
 			"100ms on replica, by relay"},
+		"a starved relay, whose worst wait is far above its usual": {chain(3, 190, 195), func(n []status.Member) {
+			n[relay].OwnDelay, n[relay].Lag.Worst = 80*ms, 640*ms
+		}, "640ms on relay, by relay"},
+		"a far link to a relay that is also starved": {chain(3, 480, 485), func(n []status.Member) { n[relay].OwnDelay = 80 * ms },
+			"485ms on replica, by relay from primary"},
 		"a second feed makes up for a late one": {chain(3, 9, 50), func(n []status.Member) {
 			n[replica].Feeds = []string{"relay", "primary"}
 		}, "50ms on replica, by replica from primary"},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/owndelay"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -50,7 +51,7 @@ func (w ways) wayTo(m *status.Member) (way []*status.Member) {
 }
 
 // blame finds the hop that adds most to a member's worst lag. That is the link's doing, unless one of its ends is silent or has
-// an own delay of a third of it. The reports are of different moments, so a late entry that any node above has seen counts as
+// an own delay that explains it. The reports are of different moments, so a late entry that any node above has seen counts as
 // late from there on.
 func (w ways) blame(worst *status.Member) (cause, via string) {
 	var feed *status.Member
@@ -59,9 +60,9 @@ func (w ways) blame(worst *status.Member) (cause, via string) {
 		added := max(0, min(max(m.Lag.Worst, m.Lag.Earlier), worst.Lag.Worst)-soFar)
 		switch {
 		case feed != nil && added <= most:
-		case feed == nil || m.Age >= w.Silence || m.OwnDelay >= max(added/3, feed.OwnDelay):
+		case feed == nil || m.Age >= w.Silence || m.OwnDelay >= max(leastToBlame(feed, m, added), feed.OwnDelay):
 			cause, via = m.Name, ""
-		case feed.OwnDelay >= added/3:
+		case feed.OwnDelay >= leastToBlame(feed, m, added):
 			cause, via = feed.Name, ""
 		default:
 			cause, via = m.Name, feed.Name
@@ -69,4 +70,10 @@ func (w ways) blame(worst *status.Member) (cause, via string) {
 		feed, soFar, most = m, soFar+added, max(most, added)
 	}
 	return cause, via
+}
+
+// leastToBlame is the own delay that explains what a hop has added: a third of it. But that delay is a median, and a starved
+// node's worst entry waits many times as long. So for such a node a third of the hop's mean is enough.
+func leastToBlame(feed, m *status.Member, added time.Duration) time.Duration {
+	return min(added/3, max((m.Lag.Mean-feed.Lag.Mean)/3, owndelay.LeastDetour))
 }
