@@ -1346,5 +1346,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The tests of summaries do not wait for the summarizer](test-outruns-the-summarizer.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
 | 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
+| 3 | fixed | [The replicas of a returning region leave their relay, and fetch from afar what it is fetching](returning-replicas-leave-their-relay.md) |
+| 3 | fixed | [`status` blames the link to a starved relay](status-blames-link-of-starved-relay.md) |
+| 3 | fixed | [A node that replays a long backlog says that it gets none of its data](replay-is-no-progress.md) |
 | 3 | open | [A pusher's forged seal is believed](forged-seal-is-believed.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |

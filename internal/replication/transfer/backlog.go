@@ -197,6 +197,8 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 		}
 		if len(x.lacking(d.targets)) > 0 {
 			x.backlog.fallShort(d, until)
+		} else {
+			x.progress.add(uint64(len(d.bundle)))
 		}
 	}
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
