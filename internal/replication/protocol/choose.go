@@ -147,6 +147,8 @@ func (f *Follower) mayBeParent(u *upstream) bool {
 		return false
 	case !f.locality.isFar(u):
 		return true
+	case f.now-f.discovery.ledAt >= silentAfter && f.now-u.heardAt >= silentAfter:
+		return false // the region is cut off, and the node would find itself there when that ends
 	}
 	// Siblings must come to the same upstream, and not each to the one that answers it first.
 	isAwaited := func(other *upstream) bool {
