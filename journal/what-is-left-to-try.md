@@ -12,7 +12,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
 - lossless-retyping-refuses-edits: `--column` does not resolve it, and no other fix was tried.
-- voter-lags-in-storm-at-size: two partial fixes. A voter drops the entries that come while one write takes over 2 s. Keeping them, or applying committed entries before they are on its own disk, is untried.
 - mysqldump-refuses-all-databases: no fix was tried.
 - many-given-up-values-clash: no fix was tried.
 
@@ -38,7 +37,7 @@ These come from independent, model-run tests of the fixes.
 - Each revert of a revert doubles the backslashes in its message, and the 23rd in a row is refused for its 16 MiB. That is no bug: Dolt 2.3.0 gives the same lengths, as far as the twelfth that was compared.
 - Equal tables without a key clash if their migration both deleted and edited rows.
 - A merge across four of Dolt's reverts of an empty column's drop takes 0.8 s on a long history, where it took under 0.05 s. Each reads the past again.
-- `TestLossyStorm` broke "available" once in nine runs, on overloaded cores. Two followers waited 10 s for a new leader's chunks. Three runs of the same schedule on free cores passed.
+- `TestLossyStorm` broke "available" once in nine runs, on overloaded cores. Two followers waited 10 s for a new leader's chunks. Eight runs since have passed, four of them on busy cores. It was not traced.
 - An only primary with old damage in its log exits at `gc --full`, or when a new node copies that log. 49fb151c does so too.
 - `dolt clone --single-branch` from a served directory that was still filling in fails if any other branch lacks its commit.
 - `verify --data` cannot check a backup on a read-only mount. That was seen once.
@@ -55,25 +54,28 @@ These come from independent, model-run tests of the fixes.
 - The global lock of `mysqldump` and `mariadb-dump` has no workers, so it could cover nobody. That would spare an application of the same user, but goes by the program's name.
 - The newest commits by date still cost a walk over those of Dolt and of earlier releases, and blame is linear in the commits. See [long histories](long-histories.md).
 - A follower cannot rename or bring back a table whose rows already break a check, as a mirror's may. The voter takes them for new rows.
-- `wal.Log.startSegment` holds its lock across two syncs, and the leader's watch of its room waits for that.
 - Abandoned transactions fill the cache of nodes with trees that were built ahead: 2.4 GB after 6,000 with the default cache, and then no more.
 - A relay that is still copying seems to ask for another copy for each replica that falls behind: 147 MB for 51 MB of data, in one run with two paused replicas.
 - A new follower with a log of under 32 entries now takes a first copy at its first gap. Other short simulated tests may therefore no longer reach the fill by hash, as one did not.
 - `TestSiblingsShareShortShipmentsAndLeaveNoDeliveryOpen` counted 5.06 copies against a limit of 4, once, under the race detector on crowded cores. That was not traced.
+- The storm with 240 replicas has not run since voters [confirm at the majority](confirming-at-the-majority.md). A big commit still waits for a slow leader's disk, and a change of members syncs while it is applied.
+- Merges are still refused across a copy that is swapped in, and where each side dropped another column. See [both sides migrate](both-sides-migrate.md#what-is-left).
+- The lag that a node reports is wrong by half of the difference on a link that is slower one way, and a relay could falsify it for the nodes below.
 
 ## Leads for speed
 
-- A relay's CPU for a changeset is about 4 ms against a target of 2, and its profile is flat. Only storing scripts as records, with leaves made when read, would halve it. See [a follower does less](a-follower-does-less.md).
 - [Sending a transaction's leaves before `COMMIT`](trees-built-ahead.md#sending-ahead) would gain at most 9 ms for an edit of 1,750 rows, by computation.
-- [The sketchers could write each index's batch](trees-built-ahead.md#the-statements): statements are 12 of such an edit's 29 ms.
 - [The store's deltas could be made after the entry has been sent](the-editor-keeps-its-edits.md#what-it-gained), for about 1 ms of a big edit.
 - Shipments do not race while [a short cut is in doubt](a-short-cut-in-doubt.md#what-is-left).
 - A scan could go a leaf at a time: a count by tag costs 0.8 of PostGIS's, against a target of 0.5. `GROUP BY`, `LIKE` on a tag and sums of `DECIMAL` are not handed to the table.
 - Only the quick path keeps a prepared statement's plan, since the planner's depends on the values. Lists of over 4,096 keys are planned in full, at about 10 µs a key.
 - 81774e5b also made Dolt's requests take turns with other work, and had a simulated globe. Neither was ported.
-- In overload [a merge outgrows a record](a-short-turn-on-a-busy-trunk.md#what-is-left), and the commits behind it then land one by one.
-- The check against rivals gives up after 25 ms of wall time, so on starved cores small transactions hold the turn through a round.
 - The first check of an unsealed table is a third slower for its [notebook](a-notebook-of-checks.md), and Dolt's first push onto a sealed table costs one whole check.
 - 40 empty replicas take 1.8 to 2.4 times one copy's time with tiny [volumes](a-copy-in-volumes.md), and the rest is not traced. No copy of over 4 GiB has been run, and [the parallel stages of a copy](unreleased/81774e5b/the-stages-of-a-copy.md) are not ported.
 - Listing all columns is quadratic in go-mysql-server's `SchemaForTable`: a third of 1.4 s at 2,000 tables.
-- Some 12 ms of [the origin's CPU](the-origins-cpu.md) for a changeset are the work itself: merges and replays build leaves again.
+- A relay's CPU for a changeset still misses its target of 2 ms. [Scripts](leaves-when-they-are-read.md) took a third off, and the nodes above the leaves are most of the rest.
+- [The origin's CPU](what-stalled-the-trunk.md#what-is-left) goes into the 120 nodes that a changeset keeps. A link is still packed after its turn, and edits of over 1 MiB that are in trees hold the turn through a round.
+- Rows with generated keys, checks, foreign keys or new unique values could be [foregone](foregone-rows.md#the-design) too.
+- [Boxes](boxes.md#what-is-left) could outlast a start and a large commit. A branch's first window costs 0.62 of PostGIS's, and a window of 1,000 up to 0.8.
+- [A detour round a starved relay](one-rule-for-slow-nodes.md) takes a second copy. The relay could take its own from the courier meanwhile.
+- A returning node [replays its bundles](a-quick-return.md#what-it-costs) on one goroutine, and a sender needs [two seconds](a-read-pulls-its-branch.md#limits) to learn that its link has narrowed tenfold.
