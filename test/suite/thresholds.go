@@ -10,6 +10,6 @@ var lowThresholds = []harness.Edit{
 	{File: "internal/sql/table/settle.go", Old: "const worthBuildingAhead = 200", New: "const worthBuildingAhead = 1"},
 	{File: "internal/sql/table/settle.go", Old: "turns.HasSpareProcessors()", New: "(turns.HasSpareProcessors() || true)"},
 	{File: "internal/sql/table/seal.go", Old: "const fewestSealedRows = 2048", New: "const fewestSealedRows = 1"},
-	{File: "internal/dolt/format/tree/splice.go", Old: "nodesWorthAPart = 2, 16", New: "nodesWorthAPart = 1, 1"},
+	{File: "internal/dolt/format/tree/splice.go", Old: "nodesWorthAPart = 2, 16", New: "nodesWorthAPart = 2, 1"},
 	{File: "internal/model/bundle/open.go", Old: "const openableBytes = 512", New: "const openableBytes = 1"},
 }
