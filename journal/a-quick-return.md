@@ -26,7 +26,17 @@ The five seconds were TCP's: the connections for chunks had survived the cut, an
 
 An entry's hash covers the one before it, so a signature on the last of a run proves all. A record waits for the next only if that is in the connection's buffer already, so a lone entry waits for nothing.
 
-FIGURES
+## All together
+
+The region misses 45,000 changes. These are three alternating runs on 16 cores, whose host kept them waiting for up to a third of the time. *Current* means that a read of a new change ends within a second of it.
+
+| Seconds after the link is back | `da4e7e51` | `1003310b` | Target |
+|---|---|---|--:|
+| All replicas are current | 13.1, 18.7, 14.4 | 12.9, 12.4, 9.3 | 3 |
+| All nodes have all data | 21.8, 29.1, 40.1 | 16.3, 17.9, 16.0 | |
+
+**The target is missed by far.** I had expected 4 s, since the entries are in after 2.5. But each new commit then lies on top of the gap, so each read walks its tree across the link that the bundles are filling. I take that
+for the cause, and did not trace it. The next thing to try is to fetch the heads' trees by hash first, so that new commits can be unpacked on them.
 
 ## What it costs
 

@@ -27,7 +27,15 @@ These are single runs on four busy cores, in ms to the last replica. The link na
 
 In bulk the one bundle waited 4 s behind the flood's shipments, which were themselves giving way to the log.
 
-FIGURES
+In three alternating runs of 40 s on 16 cores of a busy host:
+
+| ms | `da4e7e51` | `1003310b` | Target |
+|---|---|---|--:|
+| Median | 1,026; 1,012; 1,031 | 221, 217, 190 | |
+| p99 of the last half | 1,625; 1,760; 1,943 | 458, 516, 254 | |
+| **p99 of the whole run** | 1,590; 1,709; 2,325 | **2,777**; 890; **2,338** | 500 |
+
+So the flood itself costs a fifth of what it did, but its first seconds are the p99, and are no better. They may be worse, since a follower now asks for 64 shipments where it asked for one.
 
 ## Limits
 

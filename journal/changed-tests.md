@@ -852,3 +852,24 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | Three tests of the first search of an index; three stand-ins for Dolt | Their tables have no seal | As strict, with the same limits |
 | `TestEveryPrefixOfAHistoryIsWhole` | It knows a fourth kind of piece, and also finds the edge by asking | As strict |
 | `TestHugePagesTakeNoMemoryAndEndNearTheLimit`, which is new | It is left out under the race detector, whose shadow of 2 GiB of untouched heap is 4 GiB of resident memory | It runs unchanged in the ordinary runtime |
+| `compat/mergemodel_test.go`, the model | It merges each column three-way, where it demanded a clash | As strict on cells. But its statements now name their columns, so a column too many went unnoticed. It counts them again; 600 seeds pass |
+| The same, and `migrationmodel_test.go` | An error is an answer that begins with "error" | As strict: the rows are still compared. 3,600 seeds passed, so the one failure stays unexplained, though a hash is a likely cause |
+| `compat/mergepairings_test.go` | One refusal has another reason | As strict: it is still refused, and a new case keeps the old reason |
+| `table/mergerespelt_test.go` | An edit beside a rename merges | As strict: it demands the exact root, and a drop still clashes |
+| `table/testdata/merges.txt`, `server/testdata/previews.txt` | Two new columns merge, so the clash is of one name with two types. A misfit names its row | As strict, with more cases |
+| `server/testdata/finishing.txt` | `--ours` keeps the other side's edit of another column | As strict: every cell is still stated |
+| `primary/promote_test.go` | Setup moved into a helper | The same steps and assertions |
+| `TestASlowDiskAtTheLeaderDelaysNoWrite` | Its expected failure is a plain assertion, and it also runs with syncs of 3 s | Stricter: the same load and the same 100 ms |
+| `TestAVoterWithASlowDiskCatchesUpWithManyWrites` | Its expected failure, for syncs of 2.5 s, is a plain assertion | Stricter: two seeds for one, and the narrow link too. The other cases are unchanged |
+| The simulator's real voters | A pause counts as the voter's own delay, so a starved leader hands over | No check changed. The simulator feeds that meter itself, so it does not test the measuring, and a starved voter leads for less of a run |
+| The Raft simulation, `TestOnlyALinkThatCarriesNothingCountsAsCut` | A field has moved; a new scenario has slow disks | As strict. Other scenarios get no milestones, as before |
+| Two tests of damaged voters in `internal/primary/room` | Their voters say that what they have applied is in their Raft logs | The same checks and seeds. Judged by its author alone |
+| `TestACursorSkipsToWhereASeekWouldPutIt` | Compared `Cursor.Slot`, which went with the sieve. Now compares validity and key, and still the ordinal | As strict. In one tree the ordinal fixes the leaf and the place in it; validity and key are checked in addition |
+| `TestAnyDamageToAnAnswerIsCaught` | A tenth of its 1,000 queries are windows, in place of points | As strict. The same assertions, on one more kind; points fall from about 400 to 300 |
+| `TestAReaderOfAnOpeningMakesLittleBesideItsPath` | Follows the new signatures of `Open` and `Get` | As strict. No assertion or limit changed |
+| `FuzzOpen` | Two more arguments and two more seeds | As strict. Both old seeds and the assertion stay. A kept script is not run there |
+| The store's crash model and its origin | A mode for scripts | As strict. Without that mode it draws the same random numbers and takes the same steps |
+| The follower's rig | `openStoreWith` takes a format | As strict. Its old callers get the same store |
+| `TestForegoneRowsAreWrittenAndProtectedAsOthersAre`, which is new | 48 seeds in place of 60, with longer runs of keys and a larger table; it compares the count of rows too | As strict: more rows in all, and runs long enough for whole parts |
+| The run with low thresholds | It also cuts the smallest merges into parts | Stricter. It makes up for `TestAMergeGivesTheTreeOfBothEditsOrFindsTheirOverlap`, whose text is the same but which by its author's count has seams in 94 merges, not 140 |
+| `TestRecipesWriteAsPlansDo` | Its text is the same, but its `REPLACE ... ON DUPLICATE KEY UPDATE` now fail on both sides | As strict on valid SQL: 1,146 of 1,824 statements succeed. Judged by the author of that refusal |

@@ -27,6 +27,16 @@ should see them. A table of their own would have kept Dolt's columns exactly, an
 
 Trying a merge builds trees, and 64 MiB of memory would have ended at some thousands of scattered rows. So the scratch now goes on in a temporary file.
 
+An independent, model-run test timed the summary on a replica. The table has 524,288 rows and a unique index, and each side edits 52,000. Cells are three runs in ms, on three busy cores, not alternated.
+
+| | Before | With the trials |
+|---|--:|--:|
+| No conflict; the merge itself takes 561 to 707 | 536 to 617 | 1,336 to 1,509 |
+| One conflict, so two trials | 528 to 544 | 4,051 to 4,675 |
+| 52,000 duplicate keys | 487 to 504, and it lists none | 2,511 to 2,645 |
+
+A table without any constraint pays that too. It could be left out of the trials.
+
 ## Checks
 
 `TestAMergeWithAWinnerGoesByCellAndThePreviewForeseesItsRefusal` makes 120 seeded merges on a table with a unique key, a check and a foreign key. A model of twelve lines gives each result,

@@ -69,6 +69,19 @@ that machine, and I cannot tell whether the machine or the fresh memory made it 
 
 So a `DELETE` that is rolled back at once got slower, and only where trees are built ahead. I suppose that builds now begin more often, since no helper is still sorting, and `ROLLBACK` waits for them to stop. That was not traced.
 
+## All of it together
+
+Three alternating runs of the main benchmark on 32 cores, with 05d50fd5 against that commit and these changes. Cells are ms.
+
+| | Before | After |
+|---|---|---|
+| **p99 to the last replica** | 85.3, 87.5, 87.6 | **84.3, 83.7, 82.6** |
+| Median | 53.0, 53.7, 52.7 | 53.0, 53.0, 53.2 |
+| p99 until all rows are read back | 92, 95, 95 | 103, 93, 96 |
+| Edits of 1,000 rows or more: statements | 19.7, 21.8, 20.6 | 16.8, 16.5, 16.4 |
+| Their `COMMIT` | 10.4, 11.1, 10.9 | 10.1, 10.0, 10.2 |
+| Edits of up to ten rows, until confirmed: about the median | 4.6, 4.9, 4.5 | 4.5, 4.5, 4.7 |
+
 ## What did not pay
 
 One to four runs each, of the same load.

@@ -60,6 +60,8 @@ These come from independent, model-run tests of the fixes.
 - `TestSiblingsShareShortShipmentsAndLeaveNoDeliveryOpen` counted 5.06 copies against a limit of 4, once, under the race detector on crowded cores. That was not traced.
 - The storm with 240 replicas has not run since voters [confirm at the majority](confirming-at-the-majority.md). A big commit still waits for a slow leader's disk, and a change of members syncs while it is applied.
 - Merges are still refused across a copy that is swapped in, and where each side dropped another column. See [both sides migrate](both-sides-migrate.md#what-is-left).
+- The preview of a merge does not show that both sides changed the database's collation. That was only read. `NULL` for a required geometry is error 1048, and 3673 in MySQL.
+- `TestRandomMergesPicksAndRevertsGiveTheModelsRowsOrClash` failed once, and its output was lost. It took a hash with the word "error" for an error, which is mended. 3,600 seeds have passed since.
 - The lag that a node reports is wrong by half of the difference on a link that is slower one way, and a relay could falsify it for the nodes below.
 
 ## Leads for speed
@@ -79,3 +81,4 @@ These come from independent, model-run tests of the fixes.
 - [Boxes](boxes.md#what-is-left) could outlast a start and a large commit. A branch's first window costs 0.62 of PostGIS's, and a window of 1,000 up to 0.8.
 - [A detour round a starved relay](one-rule-for-slow-nodes.md) takes a second copy. The relay could take its own from the courier meanwhile.
 - A returning node [replays its bundles](a-quick-return.md#what-it-costs) on one goroutine, and a sender needs [two seconds](a-read-pulls-its-branch.md#limits) to learn that its link has narrowed tenfold.
+- In [a crowd of lookups](a-crowd-of-lookups.md) all pass one lock, which was measured on two cores only. A starved former leader still delays its own clients by seconds.

@@ -1350,4 +1350,5 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`status` blames the link to a starved relay](status-blames-link-of-starved-relay.md) |
 | 3 | fixed | [A node that replays a long backlog says that it gets none of its data](replay-is-no-progress.md) |
 | 3 | open | [A pusher's forged seal is believed](forged-seal-is-believed.md) |
+| 3 | open | [A column that a squash added and dropped stays beside its copy](squash-hides-a-passing-column.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |
