@@ -78,6 +78,7 @@ The last rewrites two tables, the base and one side. `dolt_schema_diff` took 1 t
 A model-run test wrote its own judge from the manual, with both sides editing and migrating a child and its parent, also in Dolt. Besides the placeholder above, it found no wrong cell.
 It found that a foreign key clashed if one side renamed a table and the other its second table or its column, and that the preview was empty before any clash over a key's definition or a name.
 A delete also clashed with a row that had only got a placeholder, if both sides had migrated, so a winner could bring that row back. All three are mended.
+The last mend lost a row, as a second reading found: in a table without a key it took two copies of a row for the base's one. It now needs rows that have an identity.
 
 ## What is left
 

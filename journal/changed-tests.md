@@ -863,7 +863,7 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `TestAVoterWithASlowDiskCatchesUpWithManyWrites` | Its expected failure, for syncs of 2.5 s, is a plain assertion | Stricter: two seeds for one, and the narrow link too. The other cases are unchanged |
 | The simulator's real voters | A pause counts as the voter's own delay, so a starved leader hands over | No check changed. The simulator feeds that meter itself, so it does not test the measuring, and a starved voter leads for less of a run |
 | The Raft simulation, `TestOnlyALinkThatCarriesNothingCountsAsCut` | A field has moved; a new scenario has slow disks | As strict. Other scenarios get no milestones, as before |
-| Two tests of damaged voters in `internal/primary/room` | Their voters say that what they have applied is in their Raft logs | The same checks and seeds. Judged by its author alone |
+| Two tests of damaged voters in `internal/primary/room` | Their voters say that what they have applied is in their Raft logs | As strict: the same checks and seeds, and a new test has a log that lags |
 | `TestACursorSkipsToWhereASeekWouldPutIt` | Compared `Cursor.Slot`, which went with the sieve. Now compares validity and key, and still the ordinal | As strict. In one tree the ordinal fixes the leaf and the place in it; validity and key are checked in addition |
 | `TestAnyDamageToAnAnswerIsCaught` | A tenth of its 1,000 queries are windows, in place of points | As strict. The same assertions, on one more kind; points fall from about 400 to 300 |
 | `TestAReaderOfAnOpeningMakesLittleBesideItsPath` | Follows the new signatures of `Open` and `Get` | As strict. No assertion or limit changed |
@@ -873,3 +873,15 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `TestForegoneRowsAreWrittenAndProtectedAsOthersAre`, which is new | 48 seeds in place of 60, with longer runs of keys and a larger table; it compares the count of rows too | As strict: more rows in all, and runs long enough for whole parts |
 | The run with low thresholds | It also cuts the smallest merges into parts | Stricter. It makes up for `TestAMergeGivesTheTreeOfBothEditsOrFindsTheirOverlap`, whose text is the same but which by its author's count has seams in 94 merges, not 140 |
 | `TestRecipesWriteAsPlansDo` | Its text is the same, but its `REPLACE ... ON DUPLICATE KEY UPDATE` now fail on both sides | As strict on valid SQL: 1,146 of 1,824 statements succeed. Judged by the author of that refusal |
+| `TestNoSlowCourierIsBorneUntilTheNodeIsStale`, "the node itself is slow" | It is given an own delay of 5 s, where it spent its time applying | The patiences are the same. A little weaker: it is handed the figure, so it no longer shows that a busy node notices that. `TestToBeBehindIsOwnDelayOnlyWithoutRest` covers the rule, and nothing the whole path |
+| That test and `TestACourierHasTimeForTheQueueOnTheRegionsLink` | They call `siblings.leavesCourier` | As strict |
+| `TestProblemsComeFirstAndAlikeReplicasAreSummedUp` | A line and three columns more | Stricter: all old cells are still compared |
+| `TestTheDashboardInABrowser`, `TestAJoiningReplicaIsNotTheWorstLag` | New words, and the fixture completes the lag as the leader does | As strict |
+| `TestTheTablesOfContentsListEachPageOnce` | It reads `docs/README.md` | As strict for today's pages. Its pattern would skip a page in `docs/` whose name starts with a capital or a digit |
+| The plants `leavesHome`, `noCouriers` and `attached` | They follow moved code | The same bugs. `attached` also turns off the detaching for a return |
+| The simulator's starved nodes finish a handshake, and its nodes are told of their pauses | For the new tests | Paused nodes hang as before. Storms now also run the rule for slow nodes |
+| `twoWays`, the fixture of the tests of slow upstreams | It has a round trip to the second upstream | As strict: that is zero in the older tests |
+| The run with low thresholds, for parts | A seam was made to cost 1 and not 2. `TestScatteredWritesAreLinear` then counted 5,575 chunks against 5,412, where the product writes 5,064. Only a part's least size is lowered now | As strict as at da4e7e51: edits split from 32, as then, and merges from 8 leaves, where it was 12 |
+| `mergeeveryday_test.go`, "edited since" | It expects a refusal, where it expected the default | As strict, for a narrower promise |
+| `cells.txt`, the preview of a unique key, which is new | It accepts either of the two rows | A little looser. It still demands exactly one row, its side and its reason |
+| The race detector's runtime; a stopped copy's error | The runtime's timers are mended, and the copy returns the stop | As strict: no assertion changed |

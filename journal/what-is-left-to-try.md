@@ -82,3 +82,5 @@ These come from independent, model-run tests of the fixes.
 - [A detour round a starved relay](one-rule-for-slow-nodes.md) takes a second copy. The relay could take its own from the courier meanwhile.
 - A returning node [replays its bundles](a-quick-return.md#what-it-costs) on one goroutine, and a sender needs [two seconds](a-read-pulls-its-branch.md#limits) to learn that its link has narrowed tenfold.
 - In [a crowd of lookups](a-crowd-of-lookups.md) all pass one lock, which was measured on two cores only. A starved former leader still delays its own clients by seconds.
+- A returning node's backlog holds 32 MiB, and later commits wait there with their bundles. By arithmetic it overflows after some 30,000 changes, and the oldest are then loaded by hash. It could drop the newest bundles instead.
+- When 40 replicas leave a starved relay, about 5 MB more than usual cross the link, and the worst lag was 1.2 s, against 0.15 s with four. That was not traced.

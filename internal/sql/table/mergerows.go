@@ -328,7 +328,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		}
 	}
 	ours, identified, err := r.findOurs(ctx, base, theirs)
-	if err == nil && len(r.placeholders) > 0 && base.Exists() && ours.Exists() != theirs.Exists() {
+	if err == nil && identified && len(r.placeholders) > 0 && base.Exists() && ours.Exists() != theirs.Exists() {
 		base, err = r.withPlaceholders(ctx, base, ours, theirs)
 	}
 	if err != nil {
