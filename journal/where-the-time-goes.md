@@ -119,3 +119,28 @@ The origin took 16 to 21 ms of CPU for each, against 28 to 33.
   72 to 80 ms, against 70 to 74, and its p99 147 to 486 against 200 to 309. So near couriers may cost a few ms at the median. One run cannot tell that from the machines.
 - **Followers are now the limit.** At 200 a second a replica needs the whole of its one core, with both programs. The next step is to store a patch's script, and make leaves only when they are read.
 - A starved relay is not left, and delays its whole region.
+
+## After foregone rows, scripts and the rules for slow nodes
+
+These are `2c7fc984`'s three runs of the main benchmark, on one quiet machine. **No run at full size has been made of it,** so what scripts gain for 240 replicas is not known.
+
+| ms in each stage | Typical, about 20 rows | The slowest 1%, about 4,100 rows |
+|---|---|---|
+| The generator is late, and moves to the branch | 1.5, 1.5, 1.6 | 1.7, 1.3, 1.6 |
+| Statements | 3.0, 2.6, 3.0 | 21, 20, 25 |
+| `COMMIT` | 4.1, 3.8, 4.6 | 12, 13, 15 |
+| Until half of the replicas have given the rows; 40 are the link's | 43, 43, 44 | 59, 58, 60 |
+
+The statements of a big edit are 6 ms shorter, and **the p99 has not moved:** 89, 86 and 94 ms. Of 643 samples it is the seventh worst, so it may follow a merge or a lost packet as much as the biggest edits.
+
+Three voters, a relay and a replica were offered 800 changesets a second for 4 s, on loopback. The runs alternated, and the host was busy.
+
+| | `da4e7e51` | `2c7fc984` |
+|---|---|---|
+| Done a second | 415, 548, 612 | **325**, 655, 654 |
+| p99, ms | 3,564; 1,842; 1,235 | 4,895; 544; 779 |
+| CPU for each, ms: the origin | 21.7, 18.4, 16.7 | 22.3, 14.9, 15.8 |
+| A relay | 6.5, 5.5, 5.3 | 5.1, 3.5, 3.8 |
+| Seconds that the host kept the 32 cores waiting, in two minutes | 516, 167, 1 | 179, 104, 301 |
+
+The first run of the new program was the worst of all, and was not traced. At 350 a second for a minute only the one quiet run ended within the 105 s that I had allowed with the import. It was `da4e7e51`'s, with a median of 25 ms and a p99 of 188.
