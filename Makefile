@@ -11,7 +11,7 @@ PLANT   ?= sim,faults
 # have a turn of their own, and so do those that run whole CLUSTERS of processes.
 AT_ONCE ?= $(shell echo $$(($$(nproc) / 8 + 1)))
 packages = $(shell go list $(TAGS) $(1))
-BUSY     = $(call packages,$(addprefix ./internal/,primary/consensus sql/compat sql/enginetest sql/table))
+BUSY     = $(call packages,$(addprefix ./internal/,primary/consensus sql/compat sql/enginetest sql/table sql/table/merge sql/table/write))
 CLUSTERS = $(call packages,./test/faults)
 # The consensus has no goroutines, so it can have no data race. The only test of base/memory is not built for the detector.
 CORE     = $(filter-out $(BUSY) %/internal/base/memory,$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
@@ -37,7 +37,7 @@ test-busy:
 	@$(REAL) -p $(AT_ONCE) $(BUSY) -- $(ARGS)
 
 test-thresholds:
-	@$(REAL) -low-thresholds -p $(AT_ONCE) $(addprefix ./internal/sql/,table vcs engine server) -- $(ARGS)
+	@$(REAL) -low-thresholds -p $(AT_ONCE) $(addprefix ./internal/sql/,table table/merge table/write vcs engine server) -- $(ARGS)
 
 test-faults:
 	@$(REAL) $(CLUSTERS) -- $(ARGS)
@@ -89,7 +89,7 @@ release: DEPENDENCY := {{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}
 release:
 	rm -rf dist/$(RELEASE)
 	GOOS=linux GOARCH=$(GOARCH) go build $(TAGS) -trimpath -ldflags '-s -w -X main.version=$(VERSION)' -o dist/$(RELEASE)/relaychain ./cmd/relaychain
-	cp -R LICENSE README.md CHANGELOG.md docs journal deploy dist/$(RELEASE)/
+	cp -R LICENSE README.md CHANGELOG.md docs deploy dist/$(RELEASE)/
 	install -D -m 644 "$$(go env GOROOT)/LICENSE" dist/$(RELEASE)/licences/go/LICENSE
 	GOOS=linux GOARCH=$(GOARCH) go list $(TAGS) -deps -f '$(DEPENDENCY)' ./cmd/relaychain | sort -u | grep . | while read -r module dir; do \
 		texts=$$(find "$$dir" -type f | grep -iE '/(licen[cs]e|copying|notice|patents)[^/]*$$' | grep -v '\.go$$') || \

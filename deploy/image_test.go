@@ -25,3 +25,11 @@ func TestTheImageHasATmpThatAnyUserMayWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, fs.ModeSticky|fs.ModePerm, tmp.Mode()&(fs.ModeSticky|fs.ModePerm))
 }
+
+func TestTheImagesUserOwnsItsVolume(t *testing.T) {
+	text, err := os.ReadFile("Dockerfile")
+	require.NoError(t, err)
+	found := regexp.MustCompile(`(?ms)^COPY --from=build --chown=(\S+) \S+ (\S+)/$.*^USER (\S+)$.*^VOLUME (\S+)$`).FindStringSubmatch(string(text))
+	require.NotNil(t, found, "no directory is given to the user before it becomes the volume")
+	require.Equal(t, found[3:5], found[1:3])
+}

@@ -87,3 +87,32 @@ These are the ranges of two runs on four busy cores.
 - A node that starts after the first volume has gone gets another copy. It never joins the first, even if it catches up. One whose disk was full goes on alone.
 - 81774e5b also signed parts, compared commits and stored them on several cores. Together those took 6 GB from 19.5 to 15.6 s, and gained nothing at 600 MB or on history where cores were free.
   [Its later work](unreleased/81774e5b/the-stages-of-a-copy.md) reached 520 MB/s. None of that is taken: it shows only on links of several Gbit/s.
+
+## Corner cases
+
+### Who takes a snapshot
+
+| Case | What happens |
+|---|---|
+| An empty node | It replays a log of up to 32 entries. Otherwise it takes a snapshot of the refs, and serves. It then takes a [copy](../docs/internals/replication.md#copies), and fills in its log back to the floor. A replica puts that off for up to 30 s, unless a read needs it. |
+| A node below the floor | It takes a snapshot, which replaces its refs, and then a copy of the commits that it lacks. Status and the change feed show a resync. |
+| A node at or above the floor, whose relay lacks that log | It uses or borrows another upstream, or else waits for the relay to fill it in. It takes a snapshot only once the voters say that none in touch has that log. |
+
+### Copies
+
+A node that is empty, was resynced, lacks commits from over 256 entries, or had no room for a load by hash asks its
+upstream for a **copy**. That is a
+stream of the missing commits, oldest first, each as a patch of its first parent. The node stores each as if it
+had just been made, so a copy costs the link and the disk what following did.
+
+- A copy is cut into **volumes** of 500 MiB, each a shipment. A node keeps the last eight, or one if shipments have a
+  quarter of its spare disk. It waits up to five minutes for a slow taker before it drops one.
+- All empty nodes that ask while the first volume is kept get the same copy. A relay that is empty itself passes on its
+  own as it arrives, and [siblings](../docs/internals/replication.md#siblings) share it.
+- Any other node names the commits that it wants, and gets a copy of its own. The upstream walks back from those and asks
+  which it has, so it reads little of the history that they share. It makes four volumes at a time.
+- If most of a big commit turns out to be on the node already, or was saved there, it loads the rest by hash and asks for
+  another copy.
+- An interrupted copy goes on from its **bookmark**, with any upstream, also after a restart and within a big commit.
+  Nodes that had come as far share the rest.
+- A commit costs about 0.1 ms of one core at each end.

@@ -42,3 +42,17 @@ could have taken part, and why A notices each.
 Each rule was taken out in turn, and a scripted test then failed. The random simulation of clean stops caught none of those
 within 150 seeds, so it is the weaker check. It passed seeds 1 to 3,000, in which 10,000 answers brought a farewell and 5,700
 disks were old.
+
+## Corner cases
+
+### Farewells and notes
+
+A voter of three that is told to stop falls silent, and then leaves its term and the end of its log with one other
+voter, the **witness**. It first waits up to 2 s for its Raft log to be saved. All that takes two round trips, and at
+most 3 s. The witness keeps this farewell in memory, gives it to the first run that asks, and forgets it once it hears
+from the third voter or another leader. So no run can have taken part in between.
+There is none from a voter that has yet to catch up since its start, or during a change of members.
+
+A voter of three also notes its term and the end of its log in the machine's memory, before each vote or acknowledgement leaves.
+The note names one witness. After a kill it counts as a farewell, if that witness has run all along, has answered no run in
+between but those that the note lists as idle, and has taken no entry by which the third voter could have admitted one.

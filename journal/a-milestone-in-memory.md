@@ -30,3 +30,23 @@ then started by hand waited for its relays as after a reboot.
 | The 2 s stay, even with a memory | They cover a group with only joined replicas, and the first start |
 
 A majority of the relays is evidence and no proof: they may all have lagged, or gone back too. The one that has more still stops the group when it comes.
+
+## Corner cases
+
+### The milestones, and the wait after a cold start
+
+A voter also records the last Raft entry that it has applied and saved in `relaychain.toml.reached`, beside its configuration and
+outside its data directory: every second, when the members change, and when it stops. It helps nobody to lead who lacks
+that entry. So old copies of the data directories are noticed even on all voters at once, or on a lone one. If the voter
+may not write beside its configuration, the file goes beside the data directory, as `data.reached`. If it may write in
+neither place, it does not start. A file that fails its checksum counts as lost. It also names the joined replicas that serve without
+proof, so that `wait` counts them after a restore.
+
+That file goes back too if its volume is rolled back. So the voter also keeps the last entry that it applied in the machine's memory, in
+`/dev/shm`, before it confirms each write. Only a reboot ends that, and then only a follower can show an old disk. A group
+that starts from cold therefore holds back reads, writes, proofs and changes of its members:
+
+| Voters that have their memory | The group waits until |
+|---|---|
+| half or more; or it is the first start after `init`, `promote` or an upgrade from a release that kept none | every follower has reported, for at most 2 s. If it knows none, it waits that long for a first one, except at the cluster's first start |
+| fewer | the same, and also until over half of the relays have, or without relays of the listed replicas. In a cluster with either, so must one follower that the roster shows as in touch and current, if it shows any. None below a relay that has stopped counts so, and a joined replica only once it has outlasted all listed ones by 3 s. If most voters' files are copies too, every follower must have, and at least one. That has no time limit, but [an admin can vouch](../docs/guides/runbook.md#the-primaries-wait-after-a-reboot) for the disks |

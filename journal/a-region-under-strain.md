@@ -98,3 +98,35 @@ its queue. And a heartbeat waited for a whole frame of every other connection, w
 - Without a relay, snapshots of the refs still cross once for each replica.
 
 [Six more ways](bugs/full-link-multiplies-the-copies.md) in which the copies grew were found later. With `-line`, the storm now puts each region behind one capped link.
+
+## Corner cases
+
+### Leaving a near upstream
+
+| A near upstream | The replica |
+|---|---|
+| lags, but is receiving or has had a new entry within 1.5 s; or was cut off together with the replica, and is catching up | stays, or takes another near one |
+| still lags when the replica has used up two thirds of `max_staleness` | tries a far one, since the relay's own line may be the cause |
+| has come half as far as the far one since the replica fell behind there, or the far one is too slow | goes back, for half of `max_staleness` and up to a minute if that keeps happening |
+| is dead, silent, cut off, refilling or [slow](../docs/internals/replication.md#slow-nodes) | takes a far one. All siblings choose the same, and come back to it if a fault has scattered them |
+
+### Couriers
+
+A far upstream sends its records to one sibling, the **courier**, and refers the others to it. That holds for a far
+parent, and for a far feed that the replicas list. The upstream signs each such record, with a key that every replica
+learns from the upstream itself. So a courier passes on the true records or none. Offers, proofs and reports stay on each
+replica's own link, and cost the region about 1 kB a second for each.
+
+- The courier is the sibling that subscribed first. It keeps the latest 8 MiB of records in memory. A sibling that is
+  further behind becomes a second courier, until it has caught up with the first. One that is empty, or keeps only a
+  part, is no courier for those that have the data.
+- Shipments come by the courier too, apart from the first part of each, which has its key. So do the chunks that a query
+  waits for, and those that fill a gap, in place of a copy. A first copy comes from the upstream only if the courier
+  lacks the data too. A snapshot of the refs, and the old entries after it, always do.
+- A replica refuses its courier for a minute if that fails, brings nothing for 0.7 s, or keeps it 2 s behind. The upstream
+  then names another, and a courier that most have left takes from that one. One that was refused in the last minute gives way to any other. The region's link may be the cause. So the
+  first time doubles with each courier that is left, up to a sixth of `max_staleness`, and the second with every third
+  that was behind itself, up to two thirds. A replica that is slow itself waits for at least a third.
+- A replica takes its own copy if it has `discover = false`, or if three couriers in a row cannot be reached or pass on
+  late what they have. So do replicas
+  whose home is itself in another region: give each region a relay.

@@ -35,3 +35,16 @@ The spool costs one more connection, which is the 2 s. The longer log would fail
 The spool shares the link with the copy's 16 connections. If it falls 32 MiB behind, or has 4 GiB waiting, it ends; the voter applies what it has
 and copies again. Spooling at the source would avoid the first case, at the risk of the leader's disk. The last sync is not covered either,
 so the voter goes round again until at most two files arrived during it.
+
+## Corner cases
+
+### A voter that lags
+
+A voter that is catching up may append entries that are already committed before it has their chunks. It fetches those
+when it applies them, or takes a snapshot if the others have pruned them. A voter that is more than 32 MiB of Raft log
+behind takes a snapshot too, and so does one that would need over 10 s to pull the commits of 32 or more entries.
+Meanwhile the leader sends it the entries that follow, which it spools to its own disk and
+then applies, so one snapshot is enough however long that takes. If the disk has no room for more, or the link cannot
+carry the writes beside the copy, the voter applies what it has. It then takes another snapshot, which needs only the
+refs and the chunks that are still missing. A voter that is slower than the writes catches up when they ease.
+The leader sends a backlog only as fast as it is acknowledged, so that a narrow link carries nothing twice.

@@ -14,3 +14,20 @@ first. The copy goes by itself once the voter has caught up from a leader, or wh
 the disk free. If the voter is damaged again before then, the earlier copy is the one kept, as the later is only a part.
 
 A primary with no other voter does not move anything. It exits, and names the two ways back.
+
+## Corner cases
+
+### A damaged voter
+
+A voter that cannot repair a chunk which a write builds on, or whose log or index is damaged, goes on with what still works, and goes on
+repairing. It gives the lead to a sound voter, and takes a snapshot over damaged refs that keep it from applying an entry. Once the others can carry on, it takes
+no more entries, and when they have saved more than its Raft log has, it [copies afresh](../docs/guides/runbook.md#data-is-damaged). They must be a majority with a sound
+voter in it. Several damaged voters go in the order of their names.
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+If its refs, index or log are damaged, a node copies afresh by itself. One that has stopped at a fork does not, and a
+primary waits until a majority without it has saved all that it has. It keeps the old files in `data/damaged` until it has caught up or needs the room. If there was a promotion
+meanwhile they may be the only copy of something, so they stay, as `data/damaged.before-EPOCH`, until you remove them.
+An only primary exits and leaves its data alone: promote a follower, or restore a backup. So does one of two that cannot open its data.
+A primary that needs a damaged chunk to apply a write goes on asking the other voters and the relays, and its status says `disk`.

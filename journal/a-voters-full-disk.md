@@ -48,3 +48,29 @@ This was seen after a plain kill. An entry that a majority has committed enters 
 can catch up, and the chunks are fetched when it is applied. A start replays the log with no network, and stops at such an entry. Nothing
 was lost or promised: the voter had not acknowledged the entry before it was committed, and it fetches the chunks once it runs. The warning
 is now only for other errors. `TestAVoterThatWasKilledBeforeItHadAnEntrysChunksStartsQuietly` kills a voter in that state.
+
+## Corner cases
+
+### Margins, backlogs and snapshots
+
+A voter must store whatever the group commits, and only a delete gives space back. So it keeps a margin above
+[the store's reserve](../docs/internals/storage.md#a-full-disk): an eighth of the disk, up to 256 MB. Its status says `disk` as it comes
+near that. A voter whose store cannot write for another reason, such as a quota, counts as being at its margin.
+
+A voter **outlasts** another if it has ample room (a quarter of its disk, or 1 GB), or if its store could grow larger
+than the other's by more than a margin, whatever passing files either has. Disks that differ by less are full together, and only collected out of step.
+
+| Voters that are at their margin | What happens |
+|---|---|
+| Any that no majority outlasts | Writes fail with error 1297, which names the voters. Reads go on, and so do deletes, and resets of refs to commits that are already there. Their space comes back after `min_history` |
+| A minority that a majority with room outlasts | Writes go on. The full voter soon takes no more changes, and then answers no reads. It takes a snapshot once the others' data would fit, and so skips what was deleted |
+
+A few kB of Raft log can make megabytes of chunks, so a voter counts those as it applies a backlog, also at its start. It stops at half
+its margin, or near the end of that if the group needs it, and takes a snapshot once another voter's data would fit. It goes on
+regardless only if no other voter could give it one.
+
+A leader that is short of room hands over to another voter. A voter that has filled its disk with a download waits
+before it tries again, longer each time and up to five minutes. A snapshot needs room for what is new beside what is
+old. If three in a row find none, though the others' data would fit in place of its own, the voter empties its data
+directory and copies afresh. It does so only while all voters are in touch, and a majority is ready and says that it has
+saved all that this one's Raft log has.

@@ -94,3 +94,48 @@ No hash spans a resync: its changes are only the archive's word. So an undo does
 
 A node with its links switched off would be one mistake away from dialling. `serve --backup` instead assembles only the store and the servers, and the store
 gets a filesystem that refuses every change. The first version had only SQL, by which a branch comes back without its commits. So it can now be a Dolt remote too.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+A branch or a database whose
+name differs from another's only in case is refused. A branch wins over a tag of the same name. `SHOW DATABASES` and
+`information_schema` list no revision but the current one.
+
+A **hash** works if a branch or tag of that database reaches the commit, or did at a position from
+[the floor](../docs/internals/replication.md#pruning) on, which is at least `min_history` behind, or on an archive within its `history`. Any other gives error 1049,
+wherever a revision is taken. A replica reads a commit that no ref reaches any more from its upstream. A new or resynced
+node first fills in its log if a hash or a time needs that, and gives error 1297 after 10 s.
+
+A **time** is in the session's `time_zone`, unless it has an offset. It gives what the branch held then, according to
+the log, so a later merge or reset does not change the answer. If the branch was deleted since, it gives error 1049. So
+does a time in the future, within a resync (or until the next entry, if the resync has no date),
+or before the node's log: ask [an archive](../docs/guides/runbook.md#keeping-the-past-in-an-archive), or tag the commit. So
+does one that [a wrong clock has left in doubt](../docs/internals/primary-group.md#the-time-of-an-entry). A node that
+has not reached the time waits for it. For a time after the last entry of its log it asks the leader, and gives error
+1297 if it cannot. So does a transaction whose position is from before that time. For a time that the log covers and
+that is before the branch was created, and for a revision that is no branch, such as `` `atlas/main~0` ``, the answer is
+the latest of its first parents that was committed by then. After a fast-forward, that can be a commit of the branch
+that was merged.
+
+An ancestor is spelled `~N` or `^N`.
+
+`relaychain_default_branch` also works on a mirror.
+The change is an entry of the log, and open connections that have not called `dolt_checkout` follow it from their next
+transaction. The default branch cannot be deleted or renamed, by SQL, a push or a mirror. Choose another first.
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+The status has a line for each archive. One that was away for longer than `hold` is resynced, and that line then names
+the positions that it lacks. It still has what came before them, but `undo` does not reach across: make a backup of that
+moment instead. One whose disk was full for longer than `hold` keeps every entry, but may lack the commits of branches that
+were deleted meanwhile. The line names those positions too, and `undo` reaches across them.
+After a replica's promotion, an archive that lacks old commits holds the floor until every relay has answered, so `forget` those that are gone.
+If it lacks a stretch of the log that only other relays may have, it stays stale and names them, until its `hold` ends. With
+`discover = false`, add one of them to its `upstreams`.
+If an archive has to copy afresh after damage, its past is only in `data/damaged.archive`, so
+[back it up](../docs/guides/runbook.md#backing-up-to-object-storage). Under that name, `serve --backup` opens the folder even if files are lost. If its refs or log are damaged, a user who may
+read everything can still read `` `database/HASH` ``. If its index is damaged, each start first searches the packs, which takes as long as reading them
+a few times, and 45 bytes a chunk in `TMPDIR`.
+The directory of a node that was still filling in is served too, under any name. If a branch lacks its last commit there, read `` `database/HASH` ``.

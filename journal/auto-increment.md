@@ -52,3 +52,23 @@ existing branches, so a value that was rolled back, or only on a deleted branch,
   a gap of that size.
 
 The last was built. Its cost to the rate of inserts was not measured.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+Values that a client, a push or a mirror has put on any branch are
+passed over. A table that has another name on some branch draws from the counters of both names, which can leave gaps.
+
+- One client on one primary gets 1, 2, 3, and the rows of one `INSERT ... VALUES` get consecutive values.
+  `auto_increment_increment` and `auto_increment_offset` work as in MySQL.
+- In an open transaction, each statement that generates values takes a round of the primaries. Far from the leader, put many rows in one `INSERT`, or [use a follower](../docs/guides/editing.md).
+- A table's first generated value reads every branch. Beyond 3,000 branches, the leader keeps a *census* of their values, which spares that.
+- Each primary reserves up to 16,384 values ahead. A restart, or inserts through several primaries, leave gaps.
+- Unlike in MySQL, `TRUNCATE` and `ALTER TABLE ... AUTO_INCREMENT` never lower the counter. A new table counts from 1 if
+  no branch has one of its name, and none has such a table under a later name that this branch lacks.
+- When the column's values are used up, an insert fails with error 1467. Give the column a wider type. If high
+  keys are to blame, roll them back or delete their branch: the counter then goes back to the values that it had leapt over.
+- The log has a ceiling for each counter, which takes an entry of its own at a table's first generated value and then
+  about once in a million. After a promotion, or once 4,096 other counters have reserved since, a
+  counter goes on from its ceiling. A value can return only if a promotion loses the raising of the ceiling above it.

@@ -32,3 +32,16 @@ known to be right, so a stream that breaks leaves no object under a good name.
 minio-go adds 1.7 MB to a stripped program of 86 MB, and allocates 0.4 MB at the start. An idle replica had 12 to 13 MB of its own memory with it, and 12 to 15 without
 (rough; eight of each). Its sources of keys are listed one by one, so leaving out the metadata service takes no switch. Amazon's SDK was not tried.
 The test runs against SeaweedFS.
+
+## Corner cases
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+`seed` prints the new backup's own URL. `restore` takes that, or the path for the backup there with the highest
+position. A copy that `seed` has called damaged or partial counts only by its own URL. `restore` checks every byte, and a new
+node can start from the result. If the backup is damaged, it fails, leaves the files in the folder `damaged`, and names the backup before.
+An interrupted `restore` leaves only the folder `restore.unfinished`, and the same command goes on from it. Both commands wait for a slow link, and fail once one
+request has stalled three times, for 105 s in all.
+
+Only the files that the path lacks, or that are damaged there, are sent, so ask the same node each time. The rest of the backup is read from the
+bucket and checked. All of it passes through the command, so run that near the node and the bucket. An interrupted `seed` leaves no backup, and the next goes on from there. Backups under one path share

@@ -50,3 +50,16 @@ away for 4 s, and twice as long each time that happens again soon.
 
 A late link is kept, but a node that restarts cannot make a new one over it, since a handshake gets 10 s. Bulk connections give up after 5 s of silence,
 so over such a link only small commits arrive whole.
+
+## Corner cases
+
+### Whom a follower borrows, and when
+
+When no listed upstream is sound, a follower with `discover` takes another voter or relay as its parent, after 0.7 s if
+one of its own still talks. It prefers the nearest nodes, and among those the one with the least delay from the primary.
+It draws lots among equals, so that the followers of a failed relay spread out over the [near](../docs/internals/replication.md#regions) ones. A replica tries the voters only after
+half a second, and prefers any relay. Status has the problem `borrowed_upstream` until the node has gone back.
+
+A connection that falls silent is replaced only once a new one is up, or after five minutes. So a link that has become
+very late goes on carrying the log. A new connection has 10 s for its handshake. If that fails, the follower also
+measures the link, for up to 10 minutes, and then allows for its delay.

@@ -87,4 +87,18 @@ The last mend lost a row, as a second reading found: in a table without a key it
 - Sides that narrowed a type alike keep main's stricter rule, so two cases of that tree's tests now expect a clash.
 - Each side dropping another column clashes. It would need the guards of lost values to run in both directions.
 - A text column that one side adds keeps its collation, though the other has converted the table.
-- A squash that adds a column, copies it and drops it leaves no trace of the first name. If the other side added that column too, the result has both.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+Merging two schemas may take twice as long as one side's `ALTER TABLE` did.
+
+| The table clashes if | Do |
+|---|---|
+| the sides changed one part in different ways, or one dropped a column that the other changed, indexed or checked | make them agree |
+| each dropped a column that the other has, or added one whose default varies or was changed | run one of those migrations on both |
+| one renamed or dropped a column that both added | the same |
+| one dropped a column and added it again, both dropped one and only one added another, or the reverse | give [`--column`](../docs/reference/tables.md#merging-across-changed-columns) |
+
+Flags name a renamed table as the current branch does. A broken constraint that the preview cannot tie to a row counts as a clash of schemas.

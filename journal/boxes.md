@@ -129,3 +129,30 @@ Package `boxes` is tested with limits so small that a few hundred rows reach the
 on random branches, with a damaged file, and with half of the chunks missing. `TestStoredShapesAnswerAsValuesDo` holds the direct
 path, the engine and a table without an index equal, on two branches during edits. Seven faults were planted by hand, and the tests
 caught each.
+
+## Corner cases
+
+These add to the rules in [Types and functions](../docs/reference/types.md).
+
+A spatial index on `r.shape` serves these, in every reference system that does not count in grads:
+
+| Search | Example |
+|---|---|
+| A relation, except for the two `Disjoint` functions | `WHERE ST_Intersects(r.shape, @tile)` |
+| A bound on `ST_Distance` or `ST_Distance_Sphere` | `WHERE ST_Distance(r.shape, @here) < 500` |
+| An `OR` of those, and an `AND` with anything | `WHERE MBRIntersects(r.shape, @west) OR MBRIntersects(r.shape, @east)` |
+| An inner or outer join on those | `FROM districts d LEFT JOIN roads r ON ST_Contains(d.shape, r.shape)` |
+| A subquery on those, or one that gives the shape | `(SELECT COUNT(*) FROM roads r WHERE ST_Contains(d.shape, r.shape))` |
+| `EXISTS` over at most 2,000 shapes | `FROM roads r WHERE EXISTS (SELECT 1 FROM floods f WHERE ST_Intersects(f.shape, r.shape))` |
+| The nearest rows of one table, which may have a `WHERE` | `ORDER BY ST_Distance(r.shape, @here), r.id LIMIT 10` |
+
+For the rows nearest to each row of another table, put the last form in a subquery or a `LATERAL` table. The index does
+not serve a sort of a join, or `HAVING` on a distance's alias. An empty shape has the distance NULL, and so sorts first.
+
+A row that the index passes over raises no error, such as for its SRID or for not being a point. If a column declares no
+`SRID`, a search in another system than that of its first row scans the table. So declare it, or keep to one system.
+
+Unless all shapes are points, a node copies the rows of a region into a tree of boxes once searches want them, for all branches and commits. It keeps
+those in `cache_size`, and in a temporary file of eight times that or 512 MiB, up to a tenth of the free disk. `gc --full` and a filling disk empty it. Searches
+take 20 to 100 times as long in a region that is new since the node started, in a transaction that has changed the table, and
+for a while after a commit of more than about 8,000 rows. The rows and their order are the same.

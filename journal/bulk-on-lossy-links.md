@@ -96,3 +96,20 @@ Queries that read through, at 1% loss, on a replica that holds nothing:
 - **A link far below 64 Mbit/s** overflows once, as the connections start. At 10 Mbit/s the edits' p99 was 209 to 382 ms, against 142 with the window.
 - **With jitter**, about four runs in ten take 4.6 to 5.1 s and not 3.2. My guess is that the 5 s test falls in BBR's start, and ends it.
 - **A point read** that loses a packet still waits for TCP to resend it.
+
+## Corner cases
+
+### Bulk over TCP
+
+Big commits and copies travel as **bulk**. On a far link that goes as [datagrams](../docs/internals/datagrams.md), which take turns with
+the log packet by packet. Otherwise it goes over four TCP connections of its own. Each asks for BBR, which does not
+slow down for a random loss, and keeps the machine's default if Linux refuses.
+
+TCP would fill the queue at a link's bottleneck, and every entry would wait in it. So the sender watches TCP's round
+trip, and slows down to keep its own queue near 5 ms plus an eighth of the round trip. If the delay stays after it has
+given up 30% of its rate, the cause is jitter or another flow. The sender then ignores that delay, and tests it again
+within 5 s. So bulk takes its share of a busy link, and never starves.
+
+Behind a proxy that ends TCP, the sender sees only what the receiver has read. It then keeps up to four round trips of
+data on the way, so entries can wait longer. A link that has become later looks like a full buffer, so the sender lets
+a slow link run empty and times it again, once in 64 round trips.

@@ -855,7 +855,7 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `compat/mergemodel_test.go`, the model | It merges each column three-way, where it demanded a clash | As strict on cells. But its statements now name their columns, so a column too many went unnoticed. It counts them again; 600 seeds pass |
 | The same, and `migrationmodel_test.go` | An error is an answer that begins with "error" | As strict: the rows are still compared. 3,600 seeds passed, so the one failure stays unexplained, though a hash is a likely cause |
 | `compat/mergepairings_test.go` | One refusal has another reason | As strict: it is still refused, and a new case keeps the old reason |
-| `table/mergerespelt_test.go` | An edit beside a rename merges | As strict: it demands the exact root, and a drop still clashes |
+| `table/merge/respelt_test.go` | An edit beside a rename merges | As strict: it demands the exact root, and a drop still clashes |
 | `table/testdata/merges.txt`, `server/testdata/previews.txt` | Two new columns merge, so the clash is of one name with two types. A misfit names its row | As strict, with more cases |
 | `server/testdata/finishing.txt` | `--ours` keeps the other side's edit of another column | As strict: every cell is still stated |
 | `primary/promote_test.go` | Setup moved into a helper | The same steps and assertions |
@@ -877,7 +877,7 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | That test and `TestACourierHasTimeForTheQueueOnTheRegionsLink` | They call `siblings.leavesCourier` | As strict |
 | `TestProblemsComeFirstAndAlikeReplicasAreSummedUp` | A line and three columns more | Stricter: all old cells are still compared |
 | `TestTheDashboardInABrowser`, `TestAJoiningReplicaIsNotTheWorstLag` | New words, and the fixture completes the lag as the leader does | As strict |
-| `TestTheTablesOfContentsListEachPageOnce` | It reads `docs/README.md` | As strict for today's pages. Its pattern would skip a page in `docs/` whose name starts with a capital or a digit |
+| `TestTheTablesOfContentsListEachPageOnce` | It reads `docs/README.md` | **Weaker at first:** its pattern skipped a page in `docs/` whose name starts with a capital or a digit. It takes every page again |
 | The plants `leavesHome`, `noCouriers` and `attached` | They follow moved code | The same bugs. `attached` also turns off the detaching for a return |
 | The simulator's starved nodes finish a handshake, and its nodes are told of their pauses | For the new tests | Paused nodes hang as before. Storms now also run the rule for slow nodes |
 | `twoWays`, the fixture of the tests of slow upstreams | It has a round trip to the second upstream | As strict: that is zero in the older tests |
@@ -885,3 +885,20 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `mergeeveryday_test.go`, "edited since" | It expects a refusal, where it expected the default | As strict, for a narrower promise |
 | `cells.txt`, the preview of a unique key, which is new | It accepts either of the two rows | A little looser. It still demands exactly one row, its side and its reason |
 | The race detector's runtime; a stopped copy's error | The runtime's timers are mended, and the copy returns the stop | As strict: no assertion changed |
+| The simulator's `check`, `churn`, `client`, `converge`, `faults`, `primary`, `topology`, `truth` and `world` | They serve the stand-in and the real voters alike | As strict. Beside the stand-in a seed draws the same faults in the same order. Only real voters' links are free of the bound on quiet messages, and only their refs of other databases are left out |
+| `sim/replay_test.go`, `planted/replay_test.go`, `planted_test.go`, `faults/clock_test.go` | Their builds moved to `test/harness`, with `TestTheOrderedRuntimeFitsThisGo` | Stricter: a replay compares traces, not counts. Every planted bug stays with the same tests, and five are new. The clock's edit is the same |
+| `operations/promotion_test.go`, `heirs_test.go`, `unlisted_test.go`, `faults/joining_test.go` | `--all-named`, and no wait for the first token, as above | Demanded. Two expected failures are now exact refusals |
+| The checker's workloads | They pick a writer, not a voter | As strict. Without `Accepting` that is a voter, by the same random numbers |
+| The tests of `sql/table`; three of `vcs`; `interruptions_test.go` | They follow the split into `merge`, `write` and others, on the fixture in `tabletest` | As strict: compared word by word, only names differ. `merge` and `write` run in `test-busy` and `test-thresholds`, as `table` does. No test left `sql/engine` |
+| The 20 names of tests that are gone | 17 are renamed or replaced, or cases of other tests. The other three are `lockwatch_test.go` and the two of dumps above | Sound: no successor accepts more than the documented answer. The two cases that left `TestTheRarestSpellingsAreMySQLs` are mended, in `rarecomparisons_test.go` |
+| `httpapi/cause_test.go`; the Raft log's test of power losses; the store's model | A new field; a shared body; a mode that erases | As strict. The old tests draw and assert the same |
+| `server/testdata/keyless.txt` | Two tables list `UNIQUE KEY (fid)` after their columns, since on the column it would now be the primary key | As strict. They still have no primary key, and no result changed |
+| `TestAFullPassErasesWhatWasDeleted` | Its expected failure searched for a text. It asks for an erasure, as `gc --full` does, and accounts for every byte of every pack | Stricter for packs and the log. The search of every file is now `TestAFullCollectionErasesDeletedRowsFromEveryFile` |
+| `TestAnEmptyVoterPassesOnTheReadsOfFollowers` | It empties the caches' files, where it removed them | Stricter: a removed file was still open, so the relay could answer from it |
+| Three expected failures: of a squash's passing column, a unique prefix, and many given-up values | They are assertions | Stricter: each old case is among more. `TestASquashNamesOnlyADropThatStillCounts` has one more line in an exact message |
+| `TestAFalseSealHidesNoRow` | Its expected failure asked a reader for the row. It demands that the table is refused on arrival | Another claim. A reader still believes a false seal that is already stored, or that a mirror brings, which `TestAFalseSealThatWasNeverVettedHidesNoRow` pins |
+| `publishing.txt`, `server/seal_test.go`, `operations/publish_test.go` | Calls that make a branch add `--all` | Demanded. Each refusal stays, and has the flag too, so that its absence is not the cause |
+| `gc --full` in `operations`: `archive`, `feedrows`, `heirs`, `lastcopy`, `oldcommits`, `undo`, `watch` | They asked for exit code 0, which then meant any pass that ended. `collectFully` asks for a pass that ended, no file without room, and a code that agrees with the files in use | As strict, and it checks the counts. A failed pass prints no JSON, so it still fails. As before, a file in use may keep what a test wants collected |
+| `TestHugePagesTakeNoMemoryAndEndNearTheLimit` | Its child runs with `GODEBUG=gctrace=1`, from a shared helper | Stricter: the assertions are the same, and collections end slowly, which shows the race that failed it |
+| `TestAVoterThatCannotWriteGivesBackWhatTheLeaderKeepsForIt` | It shares its body with the test of a hanging disk | As strict: the same fault, steps and assertion. Its reader then moved the setup into `lend`, word for word, which the author of the first change then read |
+| `TestTheBenchmarksExamplesParse` | It reads `docs/benchmark.md` and `journal/the-benchmark-in-full.md` | As strict: all three examples of `docs/performance.md` moved there, and none is left behind |

@@ -35,3 +35,24 @@ every merge base, the merge has another that Dolt prints alike, and no commit on
 
 A push reads the schemas of the tables that it changes, and decodes the changed rows of those with notes. It reads all rows of a table that is new, or whose noted
 type is. Each new merge commit costs the schemas of the tables in which it differs from a parent.
+
+## Corner cases
+
+These add to the rules in [Put it behind Dolt](../docs/guides/dolt.md).
+
+A clone shows a type that Dolt lacks at the end of the column's comment. The type holds again after a push, unless the column was declared anew in the clone, without that comment.
+`CREATE TABLE` takes the type from such a comment, so it also outlasts a `dolt dump`.
+
+Dolt also skips the checks of a table that has a virtual column. So a push of a branch or a tag is refused in three cases.
+One more commit in the clone mends each.
+
+| The pushed commit | In the clone |
+|---|---|
+| gains a value that the type cannot hold, such as -15 or 1.239 | Correct the values. The error names the column and one of them |
+| gains a row that breaks a `CHECK` | Correct the rows. The error names the check and one of them |
+| comes from a `dolt merge` or `dolt pull` that dropped the other side's change of such a type | Run the `ALTER TABLE` that the error gives |
+
+Otherwise rows are taken as Dolt computed them. It rounds very long numbers in JSON.
+The places of a generated column are not tested, nor are the earlier commits of a push, nor is anything from a mirror, which must
+equal its source. A value with too many places is then shown and compared as it is stored, also after a `UNION`, `MIN` or `COALESCE`. What is computed
+from it, such as a sum, has the places of its own type, and so has a copy that is written to a column.

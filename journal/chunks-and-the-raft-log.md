@@ -38,3 +38,29 @@ One gap remained: chunks that a pull has admitted are present a moment before th
 The plan was to put the term in each command and ignore one that lands in another term. Since only the leader of that term takes
 the command, it cannot land in another, and the leader can remember in memory what it took. That also allows sending again
 *within* a term, so a lost message costs 250 ms rather than an unknown outcome.
+
+## Corner cases
+
+### The steps of a write
+
+1. The voter that the client uses packs the new chunks into a bundle, checks that it unpacks, and sends the proposal with
+   it to the leader. The leader [dates](../docs/internals/primary-group.md#the-time-of-an-entry) it.
+2. Before any voter appends it to its Raft log, it checks its checksum and that it has every other chunk that the write needs, and leases
+   them against collection. It pulls what it lacks, and keeps at most 32 MiB of the waiting writes unpacked. Heartbeats and votes have their own connection and do not wait.
+3. The voters sync their Raft logs in parallel. All that arrives during one sync shares the next.
+4. Once a majority has it, each voter makes the log entry itself and applies it, even if its own sync is up to 256 MiB behind. All voters find the same conflicts at
+   this step, and a write that conflicts makes no entry. The store flushes later: the Raft log is its write-ahead log.
+
+### Big commits
+
+**Big commits.** Between voters that are 20 ms apart or more, a bundle may have 1 MiB.
+Chunks that are too many for a bundle go ahead as a [shipment](../docs/internals/replication.md#moving-a-change), to the
+other voters and down the tree at once, while small writes go on. The proposal follows when a majority of the voters has
+them on disk, and the other voters have 10 s more to take them. A voter whose copy fails is asked again, so the write is
+refused only if no majority can take it at one moment. It also waits for the leader, which tries the other voters for the rest once one has had all for 2 s.
+From 32 MiB on, the writer also waits until all live followers have them. Once half of the followers have
+them, the rest get half as much time again. The whole wait is at most 1 s plus 1 s for each 16 MiB. A follower that is
+still behind then reads through. A voter that gets the entry first takes the rest from the leader, so it does not wait
+for the voter that made the commit, which may have died. If that takes over a second, it tries the other voters that have
+applied the entry, and takes most from the quickest, by hash if that has lost the shipment. A push or a mirror may build on chunks that only its own voter
+has, so a majority first fetches what it lacks of those.

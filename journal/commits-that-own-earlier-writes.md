@@ -56,3 +56,31 @@ branch's queue. The run is found before the turn, and only extended in it.
 
 Six writers on three voters, each making 100 updates and commits on one branch, took 1.2 s with the turn held, 0.72 and 0.54 s through the queue, and 0.74 s at 5677a85,
 at a load of about 80. One run with the turn held took 70 s, at a load of 180. Adopting 20,000 commits took 72 ms.
+
+## Corner cases
+
+These add to the rules in [History and the change feed](../docs/reference/history.md).
+
+A later `dolt_commit` can own such commits
+at the head of its branch, as it would take Dolt's working set. Blame, `dolt_diff` and `dolt_diff_T` then give their
+changes under it alone, `dolt_revert` and `dolt_cherry_pick` take them all, and `HEAD~1` is the commit before them.
+Nothing is rewritten: the last of them is its second parent, so `dolt_log` and `dolt_history_T` still list them.
+Edits of its own transaction become one more such commit first.
+
+| `dolt_commit` | Owns |
+|---|---|
+| with `-a` or `-A`, or with no edits after this connection's `dolt_add` | all of them, whoever made them |
+| without, in a transaction that has edits, or with `--allow-empty` | none |
+| otherwise | those that this connection made. If another wrote to the branch after the first of them, the call fails, and the writes stay as they are. A connection remembers the last 64 branches that it wrote to |
+
+It never owns what the branch shares with the default branch. Nor does it own what the branch was created with, as long
+as the log has that creation. On a branch that others write to, put the writes and `dolt_commit` in one transaction.
+
+That also gives a plain commit in a clone, where Dolt takes one that owns earlier writes for a merge:
+
+| In Dolt 2.3 | Result |
+|---|---|
+| `revert` | undoes all the writes |
+| `cherry-pick`, `show` | refused. `dolt diff COMMIT~ COMMIT` shows the change |
+| `rebase` | keeps all the writes as "Transaction commit", and drops the named commit with its message. One that db34dfc or an earlier release made may hold writes itself; the push is then refused, and says how to put them back |
+| `blame`, `dolt_diff_T` | name "Transaction commit" |

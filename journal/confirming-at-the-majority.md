@@ -58,3 +58,24 @@ adds slow disks to all other faults, and checks that some starts find the state 
 - A store applies nothing while 32 MB of it are unsaved.
 - Applying a change of members syncs the store and the milestone's file, and one of waivers that file. During a `voter replace` beside syncs of 1 s, the slow voter refused
   30 of its own clients' 57 writes, while the p99 of those at the leader was 26 ms (one run).
+
+## Corner cases
+
+### Reads, and writes that are still being saved
+
+Every read and every proof passes a **read barrier**. The voter asks the leader for its latest position, and the leader
+first hears from a majority that it still leads. Of three voters, it and the one that asks are that majority. Then the voter waits until it has applied that far. Callers that arrive
+together share the round trip. No lease or clock is trusted, so a paused leader that wakes up deposed answers no read, and confirms no write. A
+read fails after 5 s without a majority.
+
+A write has its time from when the leader takes it, before a majority has saved it. A read that missed it meanwhile would
+contradict `AS OF` the time of that read. So the leader's answer also names the writes that it has yet to commit:
+
+| Read | Waits for |
+|---|---|
+| `latest`, on any node | all of them, for 5 s; then it gets error 1297 |
+| Any other at a voter, unless it has its own bound on staleness | those that are 0.2 s old, for 5 s; then it and later reads go on without them |
+| A proof | all of them, for 0.2 s; then it says that one is **pending**, and a `latest` read asks a voter to wait longer |
+| `AS OF` a time with no later entry in the log | all of them, unless the node has asked since that time. It fails if no voter is in reach for 5 s, or answers within 10 s. An answer that comes later serves the next read |
+
+A voter offers itself to followers only while it knows a leader and has passed such a check in the last 3 s.

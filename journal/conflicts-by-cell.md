@@ -35,7 +35,9 @@ An independent, model-run test timed the summary on a replica. The table has 524
 | One conflict, so two trials | 528 to 544 | 4,051 to 4,675 |
 | 52,000 duplicate keys | 487 to 504, and it lists none | 2,511 to 2,645 |
 
-A table without any constraint pays that too. It could be left out of the trials.
+A table without any constraint paid that too, and is now left out of the trials: one with no unique index, check, generated column or foreign key, whose schema neither side has changed.
+With a plain index in the unique one's place, the summary went from 237, 247 and 292 ms to 111, 114 and 133, and with one conflict from 527, 518 and 595 to 105, 113 and 119.
+A side with a commit of Dolt's is still tried, since that may have replaced a column.
 
 ## Checks
 

@@ -53,3 +53,60 @@ So a stored text without escapes is now reprinted without being parsed. That tak
 
 A real Dolt 2.3.0 cloned a table that was written at `+07:00`, showed the instant in UTC and every digit of the numbers, and pushed rows back that a replica
 showed correctly in `Europe/Paris`. Dolt's own `->` rounded 1234567890123456789, also when it recomputed a generated column.
+
+## Corner cases
+
+These add to the rules in [Types and functions](../docs/reference/types.md).
+
+- The default zone is UTC on every node, whatever the machine's own. `SYSTEM` means UTC too, and is shown as `+00:00`.
+- The program has the zone database built in. It prefers the machine's if there is one, so keep that equally current on
+  all nodes.
+- A `TIMESTAMP` column refuses a time that the zone's clocks skip. A time that they repeat means its first pass.
+- A stored instant of the second pass survives `UPDATE` and `ALTER TABLE`, and sorts in its true place. A statement that
+  would lose it, such as `INSERT ... SELECT`, is refused: run it in `+00:00`.
+- In the hour that a zone repeats, comparisons go by the wall clock, as MySQL's do when it uses no index. Use the zone
+  `+00:00` to go by the instant, as `MIN` and `MAX` always do.
+- An index on an expression that reads a `TIMESTAMP` is computed in UTC, and is not searched.
+- Dolt does not convert a `TIMESTAMP`. A clone shows UTC, and what Dolt stores is taken for UTC.
+
+A column takes a time in RFC 3339 with a `Z` as UTC. Summer time goes on after 2037. A `TIMESTAMP` whose local time is
+before 1970 or after 2038-01-19 03:14:07 cannot be written.
+
+### Fractions of a second
+
+A `TIME` column rounds to whole seconds, and a `TIME(1)` to `TIME(6)` column to so many digits. Before 2.4.0, Dolt has only
+`TIME(6)`: its clone shows a `TIME` column as that and cannot read a table with a `TIME(1)` to `TIME(5)`, and a `TIME` column
+that it created is a `TIME(6)` here.
+
+### Dates that do not exist
+
+| `'2024-04-31'` in | Gives |
+|---|---|
+| a function or a `CAST` | `NULL` and a warning |
+| `=`, `<` and the other comparisons | error 1525 |
+| `BETWEEN`, `IN`, or a text column that is compared with a date | a value before all dates |
+| `INSERT`, `UPDATE` or `DELETE` | an error, and nothing is changed. `INSERT IGNORE` stores `0000-00-00` |
+
+One date in a `BETWEEN`, or in an `IN` of several items, makes dates of all its texts unless it has a number too. So, as in
+MySQL, `name IN (day, 'x')` holds for every name that is no date: write `name = day OR name = 'x'`. A `TIME` is compared as a
+text with a constant that is no time, such as `''`. As an end of `BETWEEN`, that constant is midnight.
+A `TIME` that `IN` or `BETWEEN` seeks among dates is on today's date.
+
+`0000-00-00` can be stored unless `sql_mode` has `NO_ZERO_DATE`. A date whose month or day alone is 0 can never be
+stored. `EXTRACT(WEEK FROM 0)` is NULL, like `WEEK(0)`.
+
+### JSON
+
+Documents are stored as text, as in Dolt, and a clone has the same digits. Dolt's own functions round integers above
+2^53, and so does a JSON text that is inserted in Dolt.
+
+Since a stored document is a text, it does not remember the types that it was made from. `JSON_TYPE` calls a stored date
+a `STRING`, and a stored decimal that a double prints alike, such as 2.5, a `DOUBLE`. MySQL says `DATE` and `DECIMAL`.
+`JSON_TYPE` is refused for a document that the statement itself makes from a date, a time or an unsigned column.
+
+For the same reason, comparing a JSON value with a date or a time fails with error 1235. Compare its text:
+`j->>'$.day' > CURDATE()`.
+
+A JSON value in `BETWEEN` is a number beside numbers. Between texts, compared with bytes, or beside a `BIGINT` in a new formula or check, it gets error 1235.
+`JSON_VALUE` with `RETURNING`, `ON EMPTY` or `ON ERROR` is refused. So is a shape inside a document, for which there is
+`ST_AsGeoJSON`. A view that uses `MEMBER OF` is stored in a spelling that Dolt cannot query; write `JSON_CONTAINS`.

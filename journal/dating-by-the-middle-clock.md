@@ -58,3 +58,22 @@ last proof. That is a round trip, both halves of which are signed, so a relay ha
 or under an earlier release one that erred by less than the gap to the next entry. A commit's date is still that of its own
 voter, as in Dolt. Neither `undo` nor `AS OF` a time at which a branch existed goes by it, except to mean the commit that has
 exactly that date.
+
+## Corner cases
+
+### When the clocks disagree
+
+Each voter asks the others for the time twice a second, and notes the answers against its own boot clock. The leader
+dates a write by the middle one of all the clocks, so one that is wrong, or jumps, moves no time by more than a round trip.
+A silent voter's clock counts for 10 minutes more. A voter whose clock is over 0.25 s off reports the problem `clock`.
+
+| Case | The entry's time |
+|---|---|
+| The middle two of an even number of clocks are over 0.25 s apart | The earlier one. The entry records the later one as its **margin** |
+| A voter knows no other clock, and its own has jumped in the last 5 minutes | The same, with its clock as it would be without the jump |
+| A lone voter's clock is over 0.25 s from the middle of its own and its followers' | Its own time, with a margin that reaches that middle, but back only to the last entry whose time another clock confirmed. If the last entry seems to lie in the future, the voter makes one more to say so. If they or added voters say that it is slow, it records by how much in a ref, as a margin for the entries that no clock had confirmed, and takes that back if they come to agree with its unchanged clock. Followers tell the time in their reports. Neither a listed one's silence nor a restart ends a doubt. `forget` ends it for later entries. Joined replicas count only while no listed follower does. A tie counts only as far as drift explains it, if the voter had a majority before |
+| The clocks are behind the last entry | That entry's time, so times rise with positions. Over 0.25 s, that is recorded as a margin too. Over a day, times go back |
+
+`AS OF` and `undo` refuse a time within a margin, or beside entries that are over 0.25 s out of order, as those of earlier
+releases may be. Each entry says from which position on the log is in order. A node reads the part before that at the first
+`AS OF` a time after its start, and `undo` does so each time.

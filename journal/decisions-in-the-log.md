@@ -60,3 +60,66 @@ last until they expire or are forgotten. The form of the ID tells them apart.
 
 A name that is given out while such a pattern matches it ends in the position of its making, and so shows that it is
 later.
+
+## The first version
+
+This was [first built in a tree that was not released](unreleased/README.md). These notes are from there.
+
+A promotion deletes refs whose commits no survivor has, which could have taken all users and decisions from a node that was
+still copying. Their refs all point at one known commit, so the promotion now makes it.
+
+`max_log_bytes` follows the same rule, and no cap counts as the most. It stays off by default: a cap is reached by a burst of
+writes, such as a script that deletes branches, and would then prune the very history that `undo` needs.
+
+It also ended all earlier tokens, since no list shows them and no removal ends them.
+
+### A stale mirror
+
+The leader could have sent the age of each mirror down with the proofs, and each node applied its own bound. That would let a
+connection choose, but it puts up to 4,096 ages in every proof, and a promoted node would know none. A mark in the log costs
+two entries for an outage, and all nodes agree on the position from which it holds.
+
+The first plan was a view that refuses the database's refs. But a transaction swaps its view when it begins to read through,
+and a writer's early view does not come from `Read`, so both would have escaped. The check is where a name becomes a ref.
+
+A mirror that is only behind is not stale. Otherwise each import at the source that takes over 30 s to copy would take the
+database off every replica.
+
+## Corner cases
+
+### State that travels as refs
+
+- Other state travels as refs too. Refs under `properties/` hold a database's default branch, a mirror's state and the
+  ceilings for `AUTO_INCREMENT`. The refs of the database `/cluster` hold users and protections
+  (`internal/model/access/policy.go`).
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+A pattern matches every relay and replica of such a name, running or not, but none that joins later. With `--undo` it
+matches every forgotten name and pattern. After a promotion the cluster may not know all its listed nodes, so a pattern
+then covers new ones too, until `forget --undo NAME`.
+
+`wait` names the earlier process of a follower that crashed and moved or rebooted, until that would be too stale to
+answer. If `max_staleness_cap` makes that long and you know it to be dead, `forget` the name and `--undo` that.
+
+If that line names `min_history` instead, lower that setting on the primaries, or cap the log with `max_log_bytes`.
+If it says that a disk is filling, the default is going down from seven days to one.
+
+These add to [the page on settings](../docs/reference/settings.md).
+
+Of `hold`, `min_history` and `max_log_bytes`, the value of any primary that keeps most counts, so give
+all primaries the same. That of a lost primary counts until the setting is changed on one that runs.
+
+With `min_history = "auto"`, all days but the last give way while the disk of any node is tight: one every 15 minutes, or
+every minute if its status says `disk`.
+
+A disk is **tight** if what is free beyond [the reserve](../docs/internals/storage.md#a-full-disk) is under a quarter of it,
+and also under 1 GiB or an eighth of the node's data. A replica's counts only if its log is larger than that free space,
+and an archive's never. The disk cache counts as free.
+
+A joined replica heeds a higher `max_staleness` once the leader has recorded it. `gc_interval` is varied by a fifth.
+`datagrams` applies to links with a round trip of 9 ms or more, and from 1.5 ms to those that lose packets.
+
+With more than 16 nodes, `up` gives followers fewer `cpus`, and replicas a `heap_growth_percent` of 100 and a
+`sync_interval` of 5 s, unless you set these. It also divides the default `cache_size` among its nodes, or gives each 16
+MiB if there are more than 16.

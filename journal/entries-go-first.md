@@ -79,3 +79,23 @@ The first version was not whole 22 s later: with its entries on time the relay n
 - The first three seconds of a burst are not braked.
 - Refs take turns, so a bot that writes each commit to a new branch takes most turns. That delays the data of other commits over 14 KiB, and no entry.
 - A cluster whose only relay trickles has its big writes slowed to one a second for each connection.
+
+## Corner cases
+
+### Detaching bundles, and slowing writers
+
+**Entries go first.** A link carries at most 256 KiB of bundles over 14 KiB that its follower has yet to confirm, plus
+the most that it has lately delivered in 150 ms. Beyond that the upstream **detaches** them: it sends the entry at once, and makes
+a shipment of the bundle when the follower asks. Smaller bundles have three windows of their own: for the refs that flood
+the link, for other bundles of over 2 KiB, and for the rest. A tenth of a second's worth makes a shipment, which is for all refs if over
+four take part. A full window detaches nothing on a link of datagrams that has had no backlog within 150 ms. All bundles are detached while entries have waited 200 ms to be sent, and each window shrinks to 16 KiB while the follower is
+a second behind. Refs take turns among the shipments. So a writer that outruns a link
+delays the data of its own branch, which is read through meanwhile, and no other change. A read [pulls its branch forward](a-read-pulls-its-branch.md) if that lacks at most 64 bundles. The follower asks for 64 of a ref's
+shipments at a time, so a backlog of any length crosses the link once. That [does not hold](../docs/known-issues.md) for unsigned entries. Bundles stay with their entries on a link of under 5 ms
+to a replica, and while a follower catches up quickly. If that takes over 4 s, or the follower is a replica on a far link, or it subscribes
+while it is late, lacks data or is 8,192 entries behind, the last 56,000 entries go first too. So [a node that returns](a-quick-return.md) soon serves.
+
+**Writers that outrun most relays are slowed.** Once over half of the relays lack a write that is 3 s old, a voter holds
+back each confirmation: by a second for each 256 KiB of the write, times the seconds of backlog beyond 3, and never by over
+a second. A one-row change waits under 50 ms. A relay that is stale or makes no progress counts as keeping up, and one that is
+silent does not count. So one slow relay slows nobody, unless it is the only one, and no follower stops writes.

@@ -90,3 +90,23 @@ every table file equalled those of a restored and collected copy. It pauses as w
 ## The cost
 
 A creation without proof of lineage reads the database's part of the retained log, once for each round. That is every new branch of a source without a journal.
+
+## Corner cases
+
+These add to the rules in [Put it behind Dolt](../docs/guides/dolt.md).
+
+Dolt's journal, or another cluster's position, proves that the source went on from what it last gave. Only a journal that deletes
+every branch pauses the mirror, since a `dolt clone` of the server has such a one. Without such proof
+a change is suspect only if it undoes the latest changes, so that no later commit or new name still stands:
+
+| The source | The mirror pauses at |
+|---|---|
+| has lost the mirror's last state, as in a promotion, and not by a collection, or has lost `refs/internal/create`, which `dolt init` makes and a clone lacks | any delete, force or return of a ref. If it has had a journal, these count whatever still stands. So does a delete if it has one branch, and the deleted one as `REMOTE/NAME`, as a clone does |
+| has collected it while the mirror was not connected: in an outage, an election, or a restart of Dolt, or after the database was dropped or restored in the running server. A mirror or server that stalls for 15 s counts as not connected | any delete, force or return of a ref, whatever still stands, except the delete of a branch that is merged into one which has moved forwards. A restore that is then collected leaves the same files |
+| has collected it while the mirror stayed connected | a ref that returns or moves back to where it has been, unless Dolt dates that branch later. If the log no longer tells, any ref that is dated before the log begins |
+| has no journal, and still has that state | a ref that returns to where it has been, if the source has nothing that a backup would lack. Beyond the log, the mirror remembers 64 deletes since the default branch last moved forwards. After more, or a force of that branch, any old ref that appears counts |
+
+So a mirror of a `file://` remote also pauses if a user deletes a branch and pushes it again at the same commit, with no
+other change since it was created: a restore leaves the same bytes. After a collection that it has watched, the mirror
+follows a delete, and a rewrite to a new commit. Deletes and forces that are pushed to the source count as a user's,
+so stop the mirror before you rebuild a source by pushing to it. Do so too before a proxy that keeps connections is switched to another running server.

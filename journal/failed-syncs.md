@@ -61,3 +61,25 @@ have tests on `disktest.PageCache`, which fails as Linux does. The other rows we
   writes when it cannot commit. ext4 without its journal was not tried.
 - The unconfirmed end of a file whose write failed may later be unreadable, as in the first table. A start or a backup that reads it then reports damage or fails, although nothing confirmed is lost.
 - Files that another program has copied into place are synced at best, and not written again.
+
+## Corner cases
+
+### Each fault of the store
+
+| Fault | What happens |
+|---|---|
+| Power loss or kill | The store starts at a whole prefix, no shorter than what it reported durable |
+| Full disk, failed write or sync | The open pack and log are abandoned, and the same writes go to new files, tried every 200 ms. Reads go on; Apply waits at 32 MB. A stage whose file has failed is neither saved nor admitted |
+| Restart after a failed sync | The page cache may hold bytes that the disk lacks. So a start [writes again](failed-syncs.md) the log that it replays, and the last record of the Raft log |
+| Damaged pack | The chunk is fetched from upstream, checked against its hash and stored again. A full pass then replaces a pack that has lost its end |
+| Damaged chunk that no other node has | It goes when it is garbage, and `verify` runs a full pass before it reports one. If three passes in a row need it, the store reports damage |
+| Unreadable sector | The same as wrong bytes in that place |
+| Damaged index | Up to 4 kB in each 256 kB is worked out from parity, and the run is rewritten |
+| Worse damage to the index; damaged refs, log or manifest; a missing file | The store reports damage. The node must set its files aside and copy afresh |
+| The directory or a file is deleted, moved or replaced while it is open | Nothing counts as durable until it is back. Every flush checks the directory, and every append its file of the Raft log; all other names are checked each second. A seed then copies the open files |
+
+Damage is found when the bytes are read. Damage within the very last flush before a crash looks like a flush that never
+ended, so the store starts from just before it.
+
+`relaychain verify` reads all chunks, refs and entries, each file from end to end. Its sorting takes about 80 bytes a chunk of
+temporary files. With less than three times as much to spare, it makes several sweeps.

@@ -26,3 +26,30 @@ first lock, and a read barrier before each commit of a lock holder.
 
 **Cost.** One command at each start, before which the voter answers no `latest` read. A write has some 45 bytes more in the
 Raft log. A forwarded write whose link breaks costs a command, as it did.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+A named lock is kept by the first primary by name, so it has one holder in the whole cluster,
+and elections do not affect it. While that primary is down or cut off, no lock is given out. If a change of voters makes another node the first,
+those who hold a lock can no longer write until they release it, even if the change is taken back. A session may hold 1,024 locks.
+No write of a lock's earlier holder lands once another has it, also after such a change or a restart. So `GET_LOCK` gets 1297
+while the group cannot commit a write that is under way, or has committed nothing since the node started.
+
+A statement that fails keeps no lock that it took. One that writes releases its locks when it ends, and only if it
+succeeds. If a transaction takes a lock before it has read anything, its next statement takes a new position.
+
+Like a look after error 1180, `GET_LOCK` waits until a write in doubt has landed or never will.
+
+### The tokens of a write
+
+A write whose writer is gone may still be on a link or in the leader's queue. So each carries tokens, which every voter
+checks against the replicated state when it applies the write:
+
+| Token | Is void once | Which comes before |
+|---|---|---|
+| The **run** of the client's voter | that voter's next process has put its own in place, by compare-and-swap | that process's first write, `latest` read or `GET_LOCK` |
+| A **ticket**, which counts the writes of a run | the voter has given the write up, and has sent a **fence** | a look after error 1180, the next `GET_LOCK`, and another try |
+| The **tenure**, if the writer holds named locks | a change of voters makes another the first by name | any lock that this one gives out |
+| The **origin**, a run and ticket of the follower that [sent the write](writing-at-a-follower.md) | that follower has sent a fence through any voter, or has begun another run | its search of the log for a write whose answer was lost |

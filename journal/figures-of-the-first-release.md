@@ -3,7 +3,7 @@
 These were the current figures at `1252a5d`. [docs/performance.md](../docs/performance.md) has today's, and the method.
 
 Each cell has all three runs, in order. A target is met only if every run meets it. No run had a wrong answer or a failed statement.
-Rows marked † differ from the default size of 3 primaries, 240 replicas, 2 GB and 40,000 branches; [Commands](../docs/performance.md#commands) gives each size.
+Rows marked † differ from the default size of 3 primaries, 240 replicas, 2 GB and 40,000 branches; [Commands](the-benchmark-in-full.md#commands) gives each size.
 
 | | Target | Met? | Machine A | `baseline` on A | Machine B |
 |---|---|---|---|---|---|
@@ -50,7 +50,7 @@ A's rows without † are from `f054001`, which differs in a voter's use of memor
 ## Beside Dolt
 
 Dolt 2.3.0 cannot bear the default size, so both ran the same smaller work, in turn, three times, on machine B. Dolt was built from its `v2.3.0` source,
-with the go-mysql-server that RelayChain uses, which is five hours newer than its own. [Dolt](../docs/performance.md#dolt) says how it is run.
+with the go-mysql-server that RelayChain uses, which is five hours newer than its own. [Dolt](the-benchmark-in-full.md#dolt) says how it is run.
 
 | `--data 200MB --warmup 3s` and | RelayChain | Dolt | Ratio |
 |---|---|---|---|

@@ -18,7 +18,7 @@ and the build was `92265b1`. **It is no quicker than `1252a5d`, and its median i
 | p99 lag with 80 ms between regions, 250 samples | 105 ms | **missed** in two | 152, 97, 108 ms | 102, 177, 102 ms |
 | p99 lag at 200 changes a second without queries, 2,000 samples, two runs | 100 ms | **missed** in one | 139, 85 ms | 713, 97 ms |
 
-The other scenarios under [Commands](../docs/performance.md#commands) were [last measured in full](figures-of-the-first-release.md) for the first release.
+The other scenarios under [Commands](the-benchmark-in-full.md#commands) were [last measured in full](figures-of-the-first-release.md) for the first release.
 
 ## Lag by the size of a commit
 

@@ -63,3 +63,63 @@ Alternating, with 1,000 samples. The host's other tenants decided these more tha
 | No node writes a commit twice | the voter that makes it does | See [a-copy-is-a-replay](a-copy-is-a-replay.md), which also has the slower single copy above 1.5 Gbit/s |
 | 40 empty replicas within twice one copy's time | 1.8 to 3.2 times | The same file |
 | Under 100,000 lines of source | 121,000, from 110,000 | Three searches for dead code and twins found a few hundred lines. What is left is documented behaviour: see [where-sql-stops](where-sql-stops.md) |
+
+## As the manual gave them
+
+### From a change to the last replica
+
+The figures from here on are of commit `1d120bf`, which had no datagrams. [The journal](figures-of-the-third-release.md) has its runs on separate machines. The present program
+[answers up to a tenth fewer queries a core](what-the-fixes-cost.md) than that, and may [make up to a fifth fewer changes a second](what-safety-and-strain-cost.md) across many branches than `db34dfc`.
+
+Three voters, six relays and twelve replicas are in seven regions. The links between regions carry real packets, with a round trip of
+80 ms at 100 Mbit/s. Each run has 1,000 one-row commits at eight a second, and the settings are the defaults. The listed tree is two links
+deep, and a [short cut](../docs/internals/replication.md#short-cuts) is one. The peers cascade down the listed tree, with BBR.
+
+| ms | Limit | RelayChain | PostgreSQL 15 | MariaDB 10.11 |
+|---|--:|---|---|---|
+| No loss: p99 | 40 | 51, 51, 50 | | |
+| 1% loss: median | 40 | 46, 47, 46 | 86, 86, 86 | 87, 86, 86 |
+| **1% loss: p99** | 40 | **52, 53, 51** | 1,017; 2,275; 1,324 | 415, 391, 388 |
+| The same with `discover = false`: median | 80 | 87, 87, 86 | | |
+| The same with `discover = false`: p99 | 80 | 94, 92, 90 | | |
+| 1% loss in bursts of 50 ms, while a relay stalls for 200 ms every 3 s: p99 | 80 | 89, 89, 88 | 981; 1,215; 881 | 416, 507, 406 |
+| A relay is killed: the worst lag, at 20 changes a second | 80 | 97, 91, 91 | | |
+| A relay hangs: the same | 80 | 96, 92, 93 | | |
+
+PostgreSQL's tail depends on the rate, and was under 500 ms in other trials. Where nothing is lost and the paths are
+equally long, the three are level. [The journal](the-log-takes-every-good-path.md#sweeps) sweeps loss, distance and rate.
+
+### Big commits on bad links
+
+One commit crosses one link of 80 ms and 100 Mbit/s, beside 50 one-row commits a second. The limit is one plain TCP connection
+with BBR that carries as many bytes. With one link, a lost packet does delay a small commit.
+
+| | Plain TCP, in s | Until the replica is whole, in s | p99 of one row meanwhile, in ms | The same before and after |
+|---|---|---|---|---|
+| 50 MB | 5.0, 4.9, 4.9 | 4.8, 4.8, 4.6 | 93, 97, 82 | 75, 56, 55 |
+| 50 MB at 1% loss | 5.2, 5.1, 5.1 | 5.3, 5.1, 5.0 | 168, 219, 156 | 147, 129, 161 |
+| 30 MB with 0 to 20 ms of jitter | 3.5, 3.5, 3.6 | 3.3, 4.9, 3.4 | 99, 103, 152 | 100, 103, 71 |
+| 30 MB beside another TCP flow | 5.7, 6.2, 6.0 | 6.5, 6.7, 6.5 | 382, 355, 380 | 318, 205, 146 |
+
+### Lag by the size of a commit
+
+Eight writers make commits from one row to 50 MB. Four replicas are two links of 80 ms and 100 Mbit/s away, with no loss and no short cut.
+The limit is the links' delay plus one link's time for the information in the rows. The plot shows the middle run of three for each point.
+The larger sizes have few samples, from 24 of up to 1,000 rows to one of the largest, so their p99 is the worst commit.
+
+![Lag by the size of a commit](lag-by-size-at-1d120bf.svg)
+
+### 240 replicas on one machine
+
+This is the benchmark's default size: 3 primaries, 6 relays, 240 replicas, 2 GB, 40,000 branches and 50,000 queries a second, here with
+1,000 changes at 20 a second. The tail is 250 processes waiting for 32 cores, which no deployment has. The host's other tenants took
+387, 5 and 50 s of CPU from the three runs.
+
+| ms | Median | p99 |
+|---|---|---|
+| Lag to the last replica | 24, 11, 13 | 221, 37, 46 |
+| Confirmation | 6.0, 3.3, 3.7 | 108, 13, 19 |
+| A query | 0.8, 0.5, 0.5 | 505, 5.1, 7.1 |
+
+A replica took at most 51 MB of private memory. Reads and writes a second, and runs at 20 GB, were
+[last measured](figures-of-the-second-release.md) for the previous release.

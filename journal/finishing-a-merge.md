@@ -36,3 +36,20 @@ on loopback with one primary, on 32 cores with a load of over 60 from other work
 | squash with `--ours` | 9, 12, 10 | 18, 15, 14 |
 | cherry-pick with `--theirs` | 6, 6, 6 | 7, 7, 8 |
 | revert of the last commit, which merges no rows | 2, 2, 3 | 2, 2, 2 |
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+`--ours` and `--theirs` take that side's value only in the cells, or keys of a JSON object, that clash. The row's other edits are kept.
+A row that both sides added, or one deleted, goes to that side whole. The flags also settle clashes
+that arose after your preview, and those over a column in doubt, by a guess unless you give `--column`; but the side that lacks such a column cannot
+win away a new row. To mix the two within a table, first give a row the same values on both branches.
+`dolt_revert` and `dolt_cherry_pick` take the same flags; theirs is then the change being applied. They
+also take a range, such as `'HEAD~3..HEAD'`, as one change. The preview is only for merges.
+
+A clash of schemas has no winner, and the summary counts it under `num_schema_conflicts`. Nor does a result that breaks
+a unique key, a foreign key or a check. The preview lists up to 10,000 such rows, with the reason in `violation`, which begins
+like `with --ours:` if it depends on the winner. A side that left such a row alone has the `diff_type` `none`. Two different changes
+to one JSON array clash. Without any unique key an edit is a delete and an insert, so a side cannot lose a row that it
+may have edited: undo its change first.

@@ -94,3 +94,39 @@ p99. With 4,000 branches and 280 to 360 a second, it is 8 to 12 ms and 18 to 26 
 go test -c -tags gms_pure_go -o dolt.test ./test/dolt
 unshare -rn sh -c 'ip link set lo up && ./dolt.test -test.run none -test.bench LagBehindDolt -test.benchtime 60x'
 ```
+
+## Corner cases
+
+These add to the rules in [Put it behind Dolt](../docs/guides/dolt.md).
+
+Each entry of a mirror records its place in the journal. A new leader, a cut link or a restart of Dolt therefore loses and repeats nothing.
+
+Where it has no journal to follow, the mirror compares states, and marks that entry as a **gap**. The refs are right
+after a gap, but changes may have been merged: a branch that was created and deleted is not seen, and one that was
+deleted and created again keeps its incarnation, unless the source is another cluster, whose change feed still has the delete.
+Any other source then has the same bytes as after a force.
+A gap is marked:
+
+- after each collection at the source, automatic ones included, since Dolt then drops its journal (twice, if Dolt is
+  idle before it begins the next);
+- for every change of a `file://` remote or of another cluster, which have no journal;
+- when `--follow` begins on a database that exists, or is run with `--yes`;
+- when a change is withheld, and when that ends;
+- when the journal is damaged, or has a state that the log refuses.
+
+The [change feed](../docs/reference/history.md#the-change-feed) shows a gap as `"gaps": ["atlas"]`, and `relaychain_log` as a
+row of kind `gap`. `relaychain status` notes it for an hour. On the leader, `relaychain mirror` says where the last one
+was.
+
+### What a mirror costs its source
+
+The mirror downloads all that Dolt writes to its journal, uncommitted work included, and the whole journal once when it
+begins. A commit of more than about 16 MiB may be downloaded twice. The mirror polls less often while nothing changes,
+so the first change after a quiet time can be 250 ms late, or a second for a source without a journal. Every 10 s it also
+asks for Dolt's root, since damage can look like the zeros with which Dolt 2.5.0 and later pad the journal.
+
+To notice a restore, the mirror keeps a stream open and replaces it every second, which costs Dolt a SQL session each time.
+`dolt_gc()` waits about a second for that, and for up to 30 s if the primaries are paused or cut off. Dolt has no deadline
+for sending, so the mirror asks for at most 64 KiB at a time, which the sockets hold, in up to 64 requests at once,
+and fewer on a narrow link. That
+bounds a download to 4 MiB for each round trip.

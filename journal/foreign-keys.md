@@ -51,3 +51,45 @@ A checked load gives up the shortcut and passes each row through the engine. Tha
 
 Twelve clients on three voters inserted children and deleted 30 parents for ten seconds. 445 of their transactions failed on a foreign key at the replay.
 None of the 14,048 commits had an orphan, and neither did 3,570 reads on a replica three hops down.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+### Races and merges
+
+No statement locks a parent row. If the branch has moved, the commit tests the keys again on the new head. When one
+transaction adds a child and another deletes its parent, the later one fails with
+[error 1213](../docs/reference/sql.md#conflicts-and-locks), on whichever primary it runs. One that deletes or renumbers a parent also clashes
+with a new child if it has given the key to another row. Other changes to the parent do not clash. A transaction clashes
+with any change of the foreign keys of a table that it wrote.
+
+A merge that would leave a child without its parent fails, and names the key and the value. It runs no cascade, so
+delete the child or restore the parent on one side, and merge again. Both tests cost in proportion to the rows that
+changed. The whole child table is read only if neither side has the key with both tables in their merged schemas.
+
+### Dumps and loads
+
+With `SET foreign_key_checks = 0`, as in a dump, nothing is checked and no action runs. Tables can then be created and
+dropped in any order. Orphans that are written this way stay, and do not stop later commits or merges. A commit still
+fails if a race would make a new one. A checked load takes about five times as long as an unchecked one.
+
+Rows that arrive by `dolt push` or a mirror are taken as they are.
+
+### Where foreign keys differ from MySQL's
+
+- Both tables must be in the same database and branch. `SET DEFAULT` is refused.
+- The two columns must have the same type and collation. Only the lengths of `CHAR`, `VARCHAR` and `VARBINARY` columns
+  may differ. A virtual, `TEXT` or `BLOB` column cannot be in a key. If a key from Dolt breaks these rules, the writes
+  that it would check are refused. That holds too between the `CONVERT TO` of the two tables, which needs
+  `foreign_key_checks = 0`. To change such a column by `MODIFY`, drop the key and add it again.
+- A merge knows a key that was given no name by its definition, through any renames. If two have one number, that of theirs gets another.
+- A cascade goes at most 15 levels deep.
+- The keys that refer to a deleted row act in the order of their names, as in InnoDB. So one that restricts refuses a
+  child that only a later key would delete. MySQL 9.6 allows that, unless it runs with `innodb_native_foreign_keys`.
+- Under `IGNORE`, a row whose cascade fails halfway fails the whole statement, where MySQL skips the row.
+- An update that cascades through other tables back into its own is carried out, where MySQL refuses it.
+- A `DELETE` or `UPDATE` chooses its rows as they were before its own cascades.
+- The index that was made for a key stays when another index could serve it.
+- MySQL 9.6 differs from earlier versions unless it runs with `innodb_native_foreign_keys`: its `REPLACE` may skip the
+  actions. Here they run.

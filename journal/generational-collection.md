@@ -45,3 +45,25 @@ The memory includes the test's own copy of the refs, and the relay ran second in
 
 **The price.** A replica promotes whatever survives one pass, so a branch that lives longer is left to the full pass. Keeping
 it young for the length of the log would have every replica mark a day of changes again and again.
+
+## Corner cases
+
+### Routine and full passes
+
+One round of collection is a **pass**. It first drops the log up to the floor. It then marks what the roots reach, hides
+the rest from writers, and replaces the index runs in one checkpoint. A write barrier marks any chunk that a writer
+builds on meanwhile. The roots are the refs, leased chunks and, on primaries and relays, the old and new targets of the
+retained log. A pass that cannot read a chunk removes nothing. While a follower has a gap, it also keeps the log that
+spans the gap, and the earlier targets of the refs that it lacks. During a first copy or a resync it starts no pass by
+itself unless its disk is full.
+
+| | Routine pass | Full pass |
+|---|---|---|
+| Examines | The young runs, and old ones in which much has died, from refs that changed since they began | All runs, at 1.25 bits of memory a chunk and 32 bytes a ref |
+| Reads | Their chunks that have children | All chunks that have children |
+| Rewrites a pack that is over a quarter garbage, and joins small ones | If only those runs use it | Always |
+
+A chunk points only at chunks in its own run or an older one, so a routine pass stops at the runs that it leaves out. On
+a replica all its survivors become old. On a primary or relay a run becomes old once the floor has passed it, and with
+over 16,384 young chunks a pass waits until that is true of a quarter of them. A seed and a voter's first copy are old
+from the start.

@@ -90,3 +90,19 @@ Pacing would also have made the writer of a few MB wait five times as long for t
 admission of up to 4,096 chunks, now run at full speed. Three more runs then gave 12.3, 12.5 and 12.1 ms against 4.4, 5.4 and 10.6 (disturbed).
 
 What is left is highest while the rows are parsed, when three goroutines and Go's collector fill the four cores.
+
+## Corner cases
+
+### Which work gives way
+
+Work that no request waits for runs for a fifth of the time, in stretches of 0.1 to 0.3 ms, and so takes five times as
+long.
+
+| Work | Gives way |
+|---|---|
+| Routine passes, and full passes that a node starts by itself | Always |
+| A merge | Unless eight more runs have gathered since it began |
+| `relaychain gc --full`, shipments and loads | Never, but unpacking a shipment leaves one core free |
+
+Files go to the disk 256 kB at a time, so that the sync of another file has little to wait for.
+A sync does not hold up queries, even with `cpus = 1`.

@@ -54,3 +54,58 @@ those that leave by silence, and another alert watches that.
 Beside 250 nodes on one busy 32-core machine, with a tiny database, three runs of `join` took 162, 152 and 127 ms from the start of the process to the first
 row read by `mariadb`. With 40,000 branches and 362 MB on each relay, at a load average of 185, they took 99, 117 and 115 ms: the replica reads
 through while it copies. All of this was on loopback; over a real link, add its round trips. With the primary that made the token dead, the next is asked after a second.
+
+## Corner cases
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+To keep reads going meanwhile, add `serve_without_proof = true` to the followers' files. They then answer with a
+warning, and may show what has since been deleted. Remove it afterwards. A joined replica heeds the setting only once
+every node that could be promoted has a record of that. So one that gets it or restarts while such a node is down goes on
+refusing, and says `config`. One that heeds it does not leave by falling silent: unless the leader hears it stop, `wait`
+counts it until you `forget` it, also after a promotion. Only data that was outside the cluster then, as a backup or a node
+that had left, cannot know of it: stop such replicas before you promote that.
+
+After the primaries' certificates are renewed for tokens, the new `ca.pem` has the same key, so it is good for every node.
+Other nodes and clients need no change.
+
+Joined replicas
+leave the status after 10 s, so `RelayChainJoinedReplicasWereLost` reports them. It also fires if many were killed on
+purpose; stop them with SIGTERM instead.
+
+These add to [the page on security](../docs/reference/security.md).
+
+`forget --undo` brings one back by its ID, or by a pattern that begins with `token.`. A token also ends
+when its maker is removed, is no longer an admin, or gets a new password. If the maker is in the users file of a primary that is gone, a
+promoted or new primary takes the token only if its own file has the same hash. One that does not take it ends it for all. Those that 9cc68fa made are not listed, and
+have no maker.
+
+Replicas that have joined stay, and each primary logs those that it admits, with the token's ID. Forget such a replica,
+or a pattern such as `web.*`, to shut its key out, even after it has left.
+
+Each primary's key file holds an **issuer**, a certificate that the authority signed and that signs for joining
+replicas. Nodes accept an issuer's signature only for a replica whose name has a dot. A topology cannot give a follower
+such a name, and the primary chooses the part after the dot, so a token cannot take another node's name. Nor does it get
+a certificate for another machine's host, or for the host of a listed node, as it could behind the same NAT.
+
+A token holds the primaries' addresses and the authority's certificate, and has an HMAC under the primaries' secret.
+`join` sends it only to a node that TLS shows to be a primary. The replica makes its own key, which never leaves its
+machine.
+
+These add to [the guide to deployment](../docs/guides/deployment.md).
+
+| | A joined replica |
+|---|---|
+| Name | is `--name` or the machine's, with a dot and a random suffix, as in `web.k3f9x2ab`. So many machines may give the same name |
+| Upstreams | are those of the token's `--upstream`, or else the two relays that answer it first. Without relays it follows primaries |
+| Address | is the one from which it reaches a primary, with the usual ports, or with free ones on loopback. `--host`, `--bind` and the port flags change that |
+| Settings | are the defaults, but for the primary's `max_staleness`, `max_staleness_cap` and `discover`. `--set` changes any |
+| Users | are the cluster's. On loopback it also lets `root` in without a password, if the primary does, as under `up` |
+| Leaves | when it stops cleanly, or after 10 s of silence. It is then in no status. `wait` counts it, and log is held for it, until it is too stale to answer. It then joins again before it answers. Once the other nodes have recorded its `serve_without_proof`, it heeds that, and stays through any silence until you `forget` it |
+| Returns | by itself if it was only cut off, and by the same command, with no token, if it was stopped. That takes up a new address. It is resynced if the log has passed it |
+
+The machine must reach a primary's `http_port` once: one that the token names, or else one given by `--primary`.
+Without `--dir`, `join` uses `./relaychain-replica`. With
+`--no-serve`, `join` only writes the files, for the systemd unit to run. The replica's certificate names its host only
+if that host resolves to the address from which the primary sees the request. Otherwise `join` says so, and clients that
+check the name need a `client_facing_cert`.

@@ -89,3 +89,28 @@ Such a tree is in no release's order, and the nodes that a search reads are thos
 | A value's saving when it moves to a blob is exact since 2.8.5 | It changes a row that ends within a few bytes of its target. Only a table without a primary key finds rows by their bytes, and tries both rules. We write by the old one, so that our own stored rows keep their keys |
 | Addresses in the keys of a `TUPM` | Followed. They are not only Doltgres's: a unique index on a whole `TEXT` column has them |
 | Operator classes, `NULLS NOT DISTINCT`, a column of commit addresses | Refused by name. The first two are Doltgres's, and the last is only in the plan of a rebase |
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+**Descending indexes** from Dolt are searched and kept up, but `ORDER BY` does not use them. A key that is declared with `DESC` here is stored, shown and dumped as ascending.
+A search scans the table if the index descends by a prefix, or by a text of another collation than `utf8mb4_0900_bin`,
+and a foreign key then needs another index.
+
+**Invisible characters.** Under a Unicode collation, such as `utf8mb4_0900_ai_ci`, Dolt 2.7.8 and later order a key that has a
+character like U+200C, or a trailing space, otherwise than earlier releases and RelayChain do. When such a Dolt writes to an older index, it
+can misplace any key. RelayChain finds the keys in whatever order they are stored.
+
+- An index that RelayChain has written is *sealed*, and needs no check, if its table has 2,048 rows or more. One `INSERT` or `DELETE`
+  seals all of a table. The seal is 20 bytes that Dolt ignores, except in the table's hash, and Dolt's next write breaks it.
+- Each node reads or downloads any other such index whole at its first use, and again after an upgrade. A later version costs only what has changed.
+  An index includes the columns of the primary key. The `_bin` and `_general_ci` collations are not concerned.
+- An index that is out of order is sorted in memory, and the first write there stores the result.
+- Searches, diffs and writes are refused, with the index's name, in the cases below. Scans of the table still work, so make the index
+  again, or copy the rows to a new table.
+  - It must be sorted, and is larger than both 128 MiB and half of `cache_size`.
+  - Two primary keys differ only where one has a space and the other an invisible character.
+  - Dolt has missed a key, and so stored a primary key twice, or left a table that has one with more or fewer entries in an index than rows.
+- A Dolt that misses a key can also let a twin into a unique index. Both rows are then found. To keep Dolt's own answers right, have it
+  make such indexes again after its upgrade.

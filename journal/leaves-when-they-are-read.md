@@ -75,3 +75,14 @@ So it was higher in five of six pairs. I found no cause, since a count of that l
 - The nodes above the leaves are most of the remaining work.
 - Detached bundles, shipments and copies name no leaves that an entry vouches for. They are made in full, from slower bases.
 - A leaf that is read after every edit costs more than it did, as its chain is run each time. The latest version in memory could end that.
+
+## Corner cases
+
+### Scripts
+
+While a voter's commits make over 5,000 chunks a second, its patches name the addresses of their leaves, and the signed entry has a hash of
+the bundle. A relay or replica then stores each such leaf as its **script**, the part of the patch that makes it from up to eight others.
+The leaf is made and hashed when it is read, which takes about three times as long. If the hash is wrong, it is fetched again.
+
+A read runs at most 7 scripts: a leaf that would need more is stored whole. Collection treats their sources as it does bases. Voters, archives,
+and followers with `keep` make every chunk at once.

@@ -56,3 +56,34 @@ edit, and a middling one still more: its rows come from many changesets, and lie
 
 Half of a merge's CPU in the trees is reading. Keeping what it has read until it is packed saved a twentieth of its CPU, and no time that three
 alternating runs could show, so that was dropped.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+A value is carried into another type or collation only if it converts back to itself; otherwise the table clashes, and the error names the row.
+A change to or from `TIMESTAMP` clashes. So does one of a key, except to a wider type, a smaller integer or a shorter text. If both sides
+changed a type alike, the table clashes where they may differ in an old row that did not fit, or in a value that the type rounds or spells otherwise.
+
+A merge costs what the smaller side changed, however old its base is. It reads the whole table if both sides rewrote it, or if one
+replaced a column by a copy or dropped one in which the other has values. Of the commits since the base it reads only those that Dolt or an earlier release made, reverts, and those that
+add, drop or rename a table or a column, or fill an empty table. It reads all if both sides added the same `AUTO_INCREMENT` key, or changed such a table alike.
+
+- If one side has given a table's name to another table, a row that the other side changed merges only if the new table has it as it
+  was. So a dump that is loaded again still merges. A copy that was created under another name, and swapped in, clashes with any change of the table.
+- If that side still has the old table under another name, and began an empty one, rows that the other side added or deleted clash too.
+- If the sides inserted into an `AUTO_INCREMENT` table while it had different names, a key that both added clashes, even if the rows are equal.
+
+In a table without a primary key, rows are paired by its only `NOT NULL` unique index, or by that of its
+`AUTO_INCREMENT` column. Without one, equal deletes clash if a new schema has made the deleted row like one that stays, or if both
+sides also added or edited rows. A delete beats an edit of nothing but an added column whose default is random or reads the clock.
+Unique keys, [foreign keys](../docs/reference/tables.md#races-and-merges), checks and `NOT NULL` are tested on
+the result, and in strict mode no formula may divide by zero. A new row is refused if the other side has added a required column without a default.
+If that was added with a constant one, as by Django's `AddField`, the row gets it, provided that every row of that side still has it, which takes a read of the table. Otherwise run the migration on both sides.
+A merge runs no `UPDATE` of a migration on the other side's rows. The error names up to ten clashes.
+
+Branches that have merged each other crosswise have several common ancestors. `dolt_merge` merges those first, and
+compares both sides with the result. If the ancestors clash, it succeeds only when each of them leads to the same
+tables.
+
+Most commits end in 32 bytes that Dolt keeps and does not read. They name the nearest earlier commit that a merge must read.

@@ -63,3 +63,24 @@ A push and a mirror had a walk of their own, beside the store's crawl. They now 
 of about 40, took 2.3, 2.6 and 2.2 s with the old walk, and 2.2, 3.4 and 2.7 s with the crawl. So the crawl is no faster, and may be a fifth slower there.
 
 The mirror's spool stays. The store can save one interrupted copy, and its voter needs that one to catch up. A mirror's download of hours would hold it, and several mirrors would need one each.
+
+## Corner cases
+
+These add to the rules in [Put it behind Dolt](../docs/guides/dolt.md).
+
+A mirror that has been paused, has failed or has had no answer for longer than its bound is
+**stale**. Every node then refuses to read its branches and tags: SQL with error 1297, and `/v1/ref` and
+clones as unavailable. This lasts until it has caught up, or until `relaychain mirror --stop` makes the database the
+cluster's own. A mirror that is busy copying, or waits for its own cluster, is not stale.
+
+The bound is the leader's `max_staleness`, or 3 s if that is more, and a new leader counts it afresh.
+`relaychain mirror --max-staleness D`, with `--follow` or with [only the database](../docs/guides/runbook.md#work-on-a-mirrors-source),
+gives one mirror its own. That is counted across elections, but for one in the first 3 s of an outage. It lasts until the mirror is stopped or it is set to 0.
+
+| Still answered | |
+|---|---|
+| Other databases, and the change feed | A query of `information_schema` that does not name the mirror leaves it out, with a warning |
+| A commit that is named by its hash | |
+| A connection with [a bound of its own](../docs/reference/sql.md#stale-nodes) | If the mirror equalled its source within that bound, by the wall clocks, and the leader that marked it knew when |
+| A follower with `serve_without_proof` | With warning 1297. It refuses a mirror meanwhile |
+| An admin's `dolt clone` or `dolt fetch` | So that a lost source can be given its work back. A mirror of the mirror is refused, and grows stale in turn |

@@ -966,7 +966,7 @@ as `filling` until the leader is upgraded.
 
 - Transactions that use `FOR UPDATE` or `SERIALIZABLE`, or write a row without changing it, can get error 1213. With
   `READ COMMITTED`, which Django sets, or `LOCK TABLES ... WRITE`, it can come at any statement. Run the transaction
-  again. See [Clashes and locks](../docs/reference/sql.md#clashes-and-locks).
+  again. See [Clashes and locks](../docs/reference/sql.md#conflicts-and-locks).
 - `NOWAIT` and `SKIP LOCKED`, which did nothing, are refused. Leave them out.
 - DDL ends a transaction, as in MySQL, so later statements commit one by one. Send `START TRANSACTION` again after it.
   Earlier writes become a commit of their own, and stay committed if the DDL fails.

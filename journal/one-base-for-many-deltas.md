@@ -25,3 +25,25 @@ S2's better encoder would have saved under 3% on inner nodes, so I left it.
 
 The packs include 12 MB of table. The price is about 45 µs a commit, most of it in the flush, which no entry waits for. Moving a record during collection used to make it whole, which would have undone
 all this, so it is now copied as it is. The old base is a chunk that no writer has vouched for, so the flush spares it. The crash model did not notice when I took that out, and a test of its own does.
+
+## Corner cases
+
+### Which chunks become deltas
+
+A node stores a chunk of 512 bytes or more as a delta if it is an edit of another, and the
+delta has at most half its size. The base is the latest version of the chunk that is stored whole, so a read takes one record or two, and
+not a chain. In a line of commits the deltas grow, and a version is stored whole once that is cheaper than going on. A
+flag in the index entry tells the two forms apart. A delta does not keep its base alive: the pass that removes a base
+stores one of its deltas whole, and the others as deltas on that one, in the same step. If the disk has no room for that,
+the base stays until a later pass.
+
+A [bundle](../docs/internals/replication.md#moving-a-change) says which chunks are edits. Chunks that come in any other way wait whole in a
+stage, and become deltas as it is admitted: the store compares each commit with its first parent. So a history takes
+about the same room however it came.
+
+A damaged base makes its deltas unreadable, until the base itself is fetched again from another node. So a chunk is lost
+only if it, or its base, is damaged on every voter and on every relay that reports to them.
+
+Earlier releases stored many versions whole. `relaychain gc --full` goes through the history of the
+refs, oldest first, and stores such versions as deltas, up to two million in one pass. It takes about 0.4 ms for each
+commit that it shrinks. The passes that a node starts by itself do not do this.

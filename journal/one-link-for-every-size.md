@@ -73,3 +73,58 @@ of the last row, together with the shipments above 256 KiB. They [have since com
 - 1 MB from `COMMIT` on one link gave 160/175, with a limit of 122.
 - Each shipment costs the voters a connection and a flush, and its branch's writers wait for that.
 - A relay does not pass on what it holds, so holds can add up over hops.
+
+## Corner cases
+
+### Patches
+
+The voter at which a commit is made encodes its new chunks once, as a stream, and every hop forwards the same bytes.
+The stream is mostly a **patch**, which says which entries leave each node of a tree and which bytes enter it. The tree's
+editor tells that, and only other nodes, such as a push's, are compared. It names no address that the receiver can work out, and
+gives coordinates as decimals: a scattered delete costs about 8 bytes for each index, and an indexed point 9. A node that lacks an
+old chunk cannot make the new ones above it, and loads those by hash. A merge's patch also draws on the merged branch, so no row travels
+twice. `model/patch/patch.go` has the format.
+
+A follower makes and hashes each chunk ([in a rush](../docs/internals/storage.md#scripts), a leaf only when it is read), checks that each child is present, shows the entry from memory, and writes it to
+disk within `sync_interval`. An entry with a long patch is [shown first](../docs/internals/storage.md#showing-first), and so passed on
+before its chunks are made. So is a short one at a quiet relay. A relay's followers each have a
+cursor into its log and no queue, so a slow one reads from disk and delays nobody.
+
+### Bundles and shipments
+
+A short stream travels with its entry, as its **bundle**. One of over 256 KiB, or over 48 MiB when unpacked, is a
+**shipment**: it goes ahead of the entry on a connection of its own, and the entry's bundle only refers to it.
+A **dense** patch, whose chunks are four times as long, stays with its entry up to 1 MiB.
+
+- An upstream pushes a shipment as soon as it begins, and passes on each part of up to 64 KiB as it arrives. So a commit
+  of any size crosses the tree in the time of the slowest link. The chunks become present in one step, when all are
+  there.
+- The parts wait on disk, so a node's memory does not grow with the commit, and the files that they wait in
+  [become the packs](../docs/internals/storage.md#from-memory-to-disk). They have the same offsets on every node, so a follower goes on
+  from another upstream where the last one stopped.
+- From 32 MiB on, the writer waits for the followers, so that they have a release's data when it shows. See
+  [the primary group](../docs/internals/primary-group.md#a-write).
+- Voters and relays keep the latest 512 shipments, up to 1 GiB, until the floor passes them. A follower that catches up
+  takes them from there.
+
+### Loads by hash, and stalled sources
+
+Nothing depends on a shipment's arriving. Whatever it does not bring is **loaded** by hash, as whole chunks. A node that
+lacks a chunk passes the request to its parent, and shares it with its own loads. A load of bulk that is called off ends
+at its source too.
+
+A source that says that it is alive and gives no data has **stalled**, as when its disk hangs. The node then asks its
+next upstream: after 1 s for a query, 5 s for a fill, 10 s for a shipment whose entry has come, and 30 s for a copy. It
+asks the stalled one last for 30 s. But a replica bears with its courier, or its only near relay, while that waits for
+its own upstream and is getting other data from it. Such a node passes up no request of a replica's fill while its own fill is getting
+data, so the chunks cross once.
+
+### Entries whose data is late
+
+| Case | What happens |
+|---|---|
+| An entry comes before its shipment has ended | The follower **holds** it back, with later entries that move the same refs, so reads get the state before it at once. Any other entry ends the hold, and so do 600 ms, or a sixteenth of `max_staleness`. The follower then shows the entries and [reads through](../docs/internals/replication.md#reading-through). It holds nothing for a shipment of over 8 MiB, or for detached bundles on a link that has not proved quick. |
+| Small commits follow one that is still missing | Their bundles wait in memory, up to 32 MiB, and are stored once it has come. So the gap closes however fast they come. |
+| Shipments follow one that was lost | They wait on disk until it has been loaded by hash, so that none crosses the link twice. |
+| A branch is deleted while its import is on the way | A replica stops the shipment, unless a later entry may build on it. A relay keeps history, and goes on. |
+| The entry needs chunks that the follower pruned | It shows the entry, and loads them. |

@@ -90,3 +90,44 @@ An application read one row every few milliseconds on the same node. All were ro
 | mydumper, and `mysqldump --lock-all-tables`, as a user of their own (ten more each) | 0 |
 
 Of 70 pairs of dumps that began within 0.2 s of each other as one user, one of the two was refused in 43. None was torn.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+Locking a view locks its tables. Tables that are not locked stay accessible.
+
+- With only `READ` locks, or `FLUSH TABLES WITH READ LOCK`, the session reads one position until `UNLOCK TABLES`, for up
+  to the maximum age of a transaction. It cannot write (error 1099). So `mariadb-dump` and `mysqldump` are consistent on
+  any node, with or without `--single-transaction`. Use `mysqldump` for tables with generated columns: as in MySQL, the other's dump of those gets error 3105.
+  Give `mysqldump` the names with `--databases`: its `--all-databases` needs one called `mysql`, and otherwise gets error 1235.
+
+A lock is *overtaken* once one of its tables has changed. The global lock, `FLUSH TABLES WITH READ LOCK`, is overtaken
+by any write in the cluster. From then until it is released, the user's connections to that node get:
+
+| Statement | Under `LOCK TABLES ... READ` | Under the global lock |
+|---|---|---|
+| `START TRANSACTION WITH CONSISTENT SNAPSHOT`, by the lock's program | the lock's position | the lock's position |
+| The same, by another program | error 1297 | error 1297 |
+| Any other read of rows, refs or definitions, or a new read lock | the newest position | error 1297 |
+| Writes, and statements that read no data, such as `SHOW PROCESSLIST` | as usual | as usual |
+
+- The error names the lock's connection, for `KILL`. `mysqldump --lock-all-tables` holds the global lock for the whole dump, and mydumper
+  only while it starts. Without that option, `mysqldump` and `mariadb-dump` refuse no plain read.
+- A transaction that began before the lock was overtaken reads on. One that began under an overtaken global lock may write, but never read.
+- A program is known by its host and the process that its driver names (`_pid`). Its `SHOW` statements outside a transaction, and its
+  further global locks, share the position too. Behind a balancer all clients have one host, and containers may repeat a `_pid`.
+- A snapshot that shares the position counts as begun with the lock. So it gets error 1297 under `latest`, below a minimum position, if the lock
+  is older than the bound on staleness or the maximum age of a transaction, or if the program has since written or read anything newer.
+- Other users, and plain reads under a table lock, are [not covered](../docs/known-issues.md). If the lock's holder has read nothing, and they have read
+  past it, `UNLOCK TABLES` may give error 1213: discard that dump.
+
+**Other nodes are not covered,** as in MySQL. The cluster catches most dumps that a balancer has spread, but promises nothing by that:
+
+- A snapshot of the lock's program on another node waits for the lock's position, and gets error 1297 if that node is past it. For that, locks and
+  snapshots ask the leader. A follower goes on without the answer after 2 s. The leader remembers a lock for 10 s after its node falls silent.
+- `UNLOCK TABLES` asks every node, and gets error 1213 if the program has read another position there. So it does if the leader is out of reach, a
+  follower has stopped or fallen silent during the lock, or a node has started. A table lock asks only if another connection has opened a consistent
+  snapshot under it, or if it is overtaken and its holder has read nothing.
+- A global lock first waits, for up to 45 s, for a follower that is silent but may still answer reads.
+- `mysqldump`, `mariadb-dump`, drivers without `_pid`, and a node that serves without proof ask nobody and wait for nobody.

@@ -35,3 +35,23 @@ frame, so it says why it is shut out without knowing of versions.
 It used to go from the replicas up, since a follower could read an older upstream. Now a restarted follower needs a proof
 from a primary of its own version before it answers at all. So the primaries go first and together, and the old followers
 go on answering from what they have, under a `max_staleness` that was raised beforehand.
+
+## Errors go by code
+
+A caller used to find a service's refusal by searching the message for its words. So a rewording could change what a node did, and
+so could a name that was quoted in another error. A search of the sources found four such places:
+
+| Place | Now |
+|---|---|
+| `peer.RemoteError`, for joins, leaders, epochs and shipments | The error frame has a bit for each of the service's `Refusals`. A relay that passes one on sets it again |
+| `user import`, for an account that has ended | The answer to an operation has a `code` |
+| `up`, to tell a forgotten node from one that lists a forgotten relay | A problem names its `upstream` |
+| `status`, to find the upstream that a follower cannot reach | The same field |
+
+One table of codes for all services would have let a caller take a server's fault for its own, which the list of each service is there
+to prevent. A new kind of frame would have met those that `bulk` keeps for itself. The refusal of another version stays plain text,
+which every release can show. Text is still matched where it is not ours: in an alert of TLS, and in an answer of Dolt's server.
+
+Little was left that served only old nodes: an archive's fallback for a status without `unbroken`. A milestone's field outside its
+checksum, and the limit in a ref's name, are stored data, so a plainer form would have added a reader and removed none. `seed`
+still allows for a node without `/v1/locate`, since the backup before an upgrade is taken from one.

@@ -95,3 +95,56 @@ which was recovered in silence. It is logged now. The waiting was kept, and was 
 It was [worth a quarter of a millisecond](direct-updates.md), and every rule about writes had to be written twice, so it is gone.
 On the busy machine, one client's median went from 2.6, 2.7 and 3.4 ms to 3.6, 3.1 and 4.0, between builds that also differed in other ways.
 With 32 writers it showed no gain: 2,550 a second, against 3,540 for a statement that went through the planner, in one noisy run each.
+
+## Corner cases
+
+### What uses the queue
+
+Edits that are in no tree yet go straight into the trees of that commit, if they are of at most 16 rows. More go into
+those of the voter's newest head, before the turn. Big ones wait before a busy queue, and three at a time catch up
+with its last commit, so their turns are short. Two other kinds of work use the queue:
+
+- A merge whose other side changed only rows of tables with a primary key, and none that the branch has changed.
+  A voter runs the merges between two branches one at a time, and one serves all that were waiting.
+- The second run of a small autocommit `INSERT`, `UPDATE` or `DELETE` that met a clash. It runs in its turn, on the
+  previous commit, and counts only if that lands.
+
+Such a **chained write** makes an entry only if the branch is at the commit that it built on, and in that case every
+voter has that commit's chunks. So in step 2 above a voter needs only the chunks that the write takes from elsewhere,
+and does not wait for the write before.
+
+A merge takes its source as it read it, so the source's writers go on. Its voter proves that the source reaches that commit, and
+the write makes an entry only if the source has not been forced since. Otherwise the merge runs again.
+
+A voter uses its own queue until it loses a race for the branch. It then tells the others that the branch is
+**contested**, and for the next 3 s all send their transactions to the leader's queue. If the leader or the link to it
+is lost, each voter [voids their tickets](../docs/internals/primary-group.md#fencing), looks for its transactions in the log, and runs the missing ones again.
+
+### What keeps the turn
+
+Some work keeps the turn, for the whole group, until it has landed, and the branch's other writers wait:
+
+| Work | What the others wait for |
+|---|---|
+| A transaction with more than 1 MiB of new chunks, or 48 MiB if it has at most 4 MiB of edits to rows | one replay and one round. First it catches up with the branch, for up to eight rounds while that gains, and sends its chunks ahead |
+| An amended commit, or one that has protected history or rows of another branch | one replay and one round |
+| An `ALTER TABLE` or `CREATE INDEX` on a table that others write | one round, and a run on the rows that they changed last. It catches up first, in the same way |
+| Any other autocommit statement that met a clash, or an `ALTER TABLE` that [needs all rows again](../docs/reference/sql.md#transactions) | its whole second run |
+| Those second runs, on a voter that does not lead | one round for all that are waiting there |
+| A fast-forward, pick, revert or reset, while the turn is held or just was | one round |
+| Any other merge or change of refs that lost a race | its whole second run |
+
+A voter that holds a turn at the leader loses it after 1 s of silence, or after 3 s in which it has not kept up with
+the log, as when its disk is stuck. An empty command goes through the group each second meanwhile.
+
+### Rows that were changed back, and lulls
+
+A replay costs nothing for a table that only one side changed, and otherwise what the smaller side changed.
+A client's transaction is also checked against each move of the branch since it began, so that it meets a row that was
+changed back. A voter remembers the keys that the latest commits touched, in 16 MiB, and otherwise compares their trees.
+While a long transaction is open, its voter summarizes those keys in the background, so the check passes over unrelated commits.
+Only the moves that are made while the transaction waits for its turn are checked in it.
+
+Deleted names are not remembered, so a branch that a push or a single copy creates lands only if no ref at all was deleted
+since its voter read the log. After three tries the voter asks all voters for a **lull**: they put off deletes for as long
+as three more tries would take, and at most 2 s.

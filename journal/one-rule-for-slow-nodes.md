@@ -58,3 +58,16 @@ In the simulator each part is tested alone, and five of those tests fail without
 - Two copies that fill a link to 85% gave up to 1.1 s of lag in the simulator, against 0.5 to 0.6 s for staying. That is under the limit for going back.
 - A starved node in the simulator does all its work in its turn, so only unit tests check the second measure by itself.
 - A voter's figure travels only with its heartbeats. When a whole machine recovers, a relay may leave one for a few seconds in vain.
+
+## Corner cases
+
+### When a slow node is left
+
+The times above are for slow links. A node that is slow by itself says so. Its **own delay** is how long work waits there for a CPU, or how far
+it lags while it works without a break. A relay or courier is left once that, less twice the own delay of the follower or of the other way,
+exceeds the detour's cost and 40 ms. So nobody moves if all are starved.
+
+- A relay is not sound while it stays slow, and for 2 s more, or up to 16 s if that keeps happening.
+- Its upstream replaces a courier for all its siblings at once.
+- A detour through another region takes one more copy. If the link has no room for it, the replicas go back after a few seconds. They try again
+  after 1 to 20 minutes, or once the relay's own delay is 2 s. With `discover = false` they do not try.

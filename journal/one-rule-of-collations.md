@@ -85,3 +85,43 @@ other changes included, and an `IN` of 1,000 texts whose collation is not the co
   databases are `_bin` whatever their tables are, so their searches would have begun to heed case.
 - **That a comparison of rows was enough.** The generator did not compare the names of columns, and a label around an alias took
   its name from a subquery or a system variable. The older generator of everyday statements showed it at once.
+
+## Corner cases
+
+These add to the rules in [Types and functions](../docs/reference/types.md).
+
+`SHOW` and `information_schema` report each column's true collation.
+
+Texts that are compared, put together or united go by MySQL's rule. Each has a collation and a coercibility, which
+`COLLATION()` and `COERCIBILITY()` show, and keeps both through subqueries, derived tables and views.
+
+| Coercibility | Text | Its collation |
+|--:|---|---|
+| 0 | one with `COLLATE` | the named one |
+| 2 | a column, a user variable | its own. A variable keeps that of the value that it was given |
+| 2 | `CAST(... AS CHAR)`, a column of `JSON_TABLE` | the connection's, or the default of a character set that it names |
+| 3 | `DATABASE()`, `USER()`, a system variable | `utf8mb3_general_ci` |
+| 4 | a literal, a parameter, a text made of a number or a date | the connection's, as [named at login](../docs/reference/sql.md#character-sets) or by `SET NAMES` |
+| 4 | `doc->>'$.member'` | `utf8mb4_bin` |
+| 4 | the bytes of `CHAR(10)`, `UNHEX` and the like | `binary`. Beside a column they are read as its text, or get error 3854 |
+
+The lower number wins, then Unicode, then `_bin`. Any other mix gets error 1267, 1270 or 1271; write `COLLATE`. So a
+`utf8mb4_0900_ai_ci` column cannot be compared with a variable that was set under `utf8mb4_general_ci`, which Go's driver
+names by default. An index serves only the collation of its column. Two mixes that MySQL refuses are allowed:
+
+- Of `utf8mb4_0900_bin` and `utf8mb4_bin`, the first wins.
+- Of two texts with coercibility 4, the one that does not have the connection's collation wins.
+
+**A view's literals** have the collation of the connection that made it, and a `CAST(... AS CHAR)` there has the default of
+its character set. A view that Dolt or an earlier release made has its database's collation. `SHOW CREATE VIEW` gives it.
+If the literals decide something, the same view conflicts in a merge when two branches made it under different collations.
+
+**A check, a default or a formula** is computed as in Dolt. Error 1235 refuses a new one that a query would compute
+otherwise, and says what to write: `UPPER` or `LOWER` under a `_turkish_ci` collation, and some comparisons that mix
+collations, texts with bytes, dates or times, or an `ENUM` with a fraction.
+A table that has one already stays writable, and goes on storing what its writer computed, which may differ from a query. Its dump needs that change. An older one that is Turkish, or rounds or spells a float,
+is shown with the `COLLATE` or the cast that keeps its values.
+A few are stored in another spelling, which has a query's value: an `INTERVAL` of a double is rounded, a float as a `YEAR` is cut,
+and `LEAST` of a date and a text, or a float in a text, may get a cast.
+A new comparison of `doc->>'$.member'` is stored with `COLLATE utf8mb4_bin`, so that it ignores trailing spaces as a query
+does. One that Dolt or an earlier release stored without the clause heeds them, until you define it again.

@@ -67,3 +67,14 @@ all compiling; the race detector on half of the cores, beside the tests that nee
 `go test` links anew at each run, even from a warm cache, so `test/suite` keeps the programs and runs them itself. That also leaves no cache for a pass to come from.
 
 A failed test of clusters prints the nodes' logs around the first violation of at most two promises, about 64 kB for each, since CI's files end with its machine.
+
+## Corner cases
+
+### What each command runs
+
+| Command | Runs |
+|---|---|
+| `make test` | All tests, from no cache. Its parts are `test-simulated`, `test-timed`, `test-busy`, `test-faults` and `test-thresholds`, which sends even the smallest writes and merges down the paths for large ones |
+| `make race planted` | The race detector on the core, and the bugs that the tests must catch |
+| `.ci/run [STAGE...]` | All that, the linters and a release, or only such stages as `lint simulated`. It goes on after a failure, and ends with the failed tests |
+| `make soak DURATION=8h` | Storms and simulations with new seeds and orders. `RUN=Storm` picks tests. `bin/soak/*/summary.txt` counts failures as it runs, and their evidence is beside it |

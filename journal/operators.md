@@ -60,3 +60,33 @@ I suspected Go's network poller, which would have gone away with more connection
 | MariaDB, 8; 64 | 1.45; 1.91 | 3.6; 50 | 0; 0 |
 
 Our two threads were ready all the time, and waited behind other processes. Linux shares a core among threads, and MariaDB has one for each connection. It was not measured on an idle machine.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+These statements skip the planner, as text or prepared, and give the same rows and column descriptions:
+
+```sql
+SELECT [DISTINCT] columns FROM [database.]table [AS OF 'revision'] [[LEFT] JOIN other ON other.key = table.column ...]
+    [WHERE condition AND ...] [ORDER BY columns] [LIMIT 10 [OFFSET 20]]
+SELECT COUNT(*), SUM(a), AVG(a), MIN(b), MAX(b) FROM ... WHERE ...
+SELECT relaychain_position(), hashof('revision'), @@relaychain_last_write
+SET @@relaychain_min_position = 5
+```
+
+| | What is fast |
+|---|---|
+| Columns | also a tag, as `tags->>'$.name'`, `tags->'$.name'` or `JSON_EXTRACT` with one path that has no wildcard; and a shape in `ST_AsBinary`, `ST_AsText` or `ST_AsGeoJSON` |
+| Conditions | `=`, `<>`, `<`, `<=`, `>`, `>=`, `BETWEEN` and `IN` between a value and an integer, `DOUBLE` or `VARCHAR` column; `=`, `<>` and `IN` between a tag and a text; `IS [NOT] NULL`; one relation, such as `MBRContains(ST_GeomFromText(?), spot)`, that a spatial index serves |
+| Joins | up to four tables of one database, each found through an index by a column of the same type and collation. Without `ORDER BY`, the rows may come in another order than the planner's |
+| `ORDER BY`, `DISTINCT` | numbers, `CHAR`, `VARCHAR`, `DATE` and `DATETIME`; with a `LIMIT`, first of all one `ST_Distance` or `ST_Distance_Sphere` from a value. End the order with the primary key: ties may send the query to the planner |
+| Size | any, for one range of one index in its own order. Anything else may look at about 4,000 rows, and list as many values |
+| Tables | with a primary key and no virtual column. Texts that are compared must be `utf8mb4`, in a collation that [keeps the order of its keys](../docs/reference/types.md#collations), such as the default |
+
+The connection must use `utf8mb4`. The text may have comments, but no `/*+` or `/*!`, and 2,048 bytes beside those and its
+values. `AS OF ?` lets one prepared statement serve every branch.
+
+Other queries are planned each time. A long read and a join through an index use up to four cores each, and a large
+write up to twelve, as far as the node's [`cpus`](../docs/reference/settings.md#the-process) are not taken by other such work. `LOAD DATA`
+converts its file on any that the node has.

@@ -55,3 +55,38 @@ clock to serve a stale mirror again.
 
 The alert rests on the time without the source, and not on the lag: a mirror that is busy with a large commit lags, and
 is in no danger. Nodes stay `ready` with a stale mirror, since all would fail at once, and take the other databases along.
+
+## Corner cases
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+A connection that is still open when the notice ends is closed, and its transaction is rolled back. A pool then opens
+another.
+
+No write fails, and writes wait only for a round trip or two, or for about 2 s if the chosen primary fails just then.
+The lead does not come back by itself, and it leaves a
+primary whose links are much slower than the others', even one that you chose.
+
+Meanwhile readers get the last state that was copied, with no warning. The status says how long is left, and
+`RelayChainMirrorIsGoingStale` fires once half of the time is gone. If the work overruns, raise the bound again. That
+needs no source, and also brings back a mirror that is already stale, if the cluster knows since when.
+
+These add to [the guide to deployment](../docs/guides/deployment.md).
+
+For clients that verify the balancer's name, give
+the nodes a certificate for it in `client_facing_cert`. A node takes up new files at those paths within about a second,
+or on SIGHUP, and keeps the old certificate until the new one and its key match.
+
+On SIGTERM `/readyz` fails at once. If it has answered 200 in the last minute, the node goes on serving for
+`stop_notice`, so set that above the time that your balancer needs to drop a node. SIGINT skips this wait. A leader then
+hands the lead over.
+
+Next the node stops listening, and lets running statements finish for `drain_timeout`. It then rolls back open
+transactions, saves its data and exits with 0. Meanwhile it waits no more than 2 s for a silent upstream or client.
+
+Trouble on a single node makes a ticket. The alerts page somebody when:
+
+- the primaries have no leader, or two nodes have different histories;
+- half of the followers of one upstream, or a tenth of all followers, are silent or stale;
+- a tenth of the nodes cannot be scraped, or were joined replicas and have fallen silent;
+- a mirror is paused, has been without its source for half of its bound, or is behind by more than that bound and a minute.

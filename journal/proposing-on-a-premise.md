@@ -50,3 +50,24 @@ barrier ended 6 µs after the statement had run.
 The simulation has writes on premises, and checks that each read a state that was current. With the term left unchecked it needed 386 seeds to notice, so a
 scripted case does that now. Two tests of real processes have a lagging and a deposed voter. With premises unchecked the second finds four stale writes. One storm of a minute with
 three voters 20 ms apart broke no promise. The storms of CI have near voters, and so try only the busy leader's premise.
+
+## Corner cases
+
+### Writing during the barrier, or on a premise
+
+Before a transaction reads, its voter passes a [read barrier](../docs/internals/primary-group.md#a-read), to be sure that it has every confirmed write. An
+`INSERT`, `UPDATE`, `DELETE`, `dolt_branch` or `dolt_merge` that is a transaction of its own is planned and run during the
+barrier, if the voter has nothing left to apply. It runs again if its view was behind.
+
+Where the barrier costs much, such a write is proposed without it, on a **premise**. The leader takes it only if that holds,
+and its commit then shows that its view was current. Otherwise it waits for the barrier after all, as does a write that is
+refused or changes nothing. At a voter that does not lead, so does one that generates keys. Voters are **distant** if no barrier of the term has taken under 5 ms.
+
+| At | The premise |
+|---|---|
+| A leader | It is still the same term. One that is near and quiet builds the write meanwhile, but proposes it only after the barrier |
+| Another distant voter, which knows of no write under way | No other write has entered the log since its view |
+
+At a distant leader, `BEGIN` and the writes of rows that follow it do not wait for the barrier either, unless the session reads
+`latest`. Any other statement does. If the leader turns out to have been deposed, and has missed a write, the transaction
+ends with error 1297, or takes a new position if it has done nothing yet.

@@ -53,7 +53,8 @@ onto a branch that `dolt_branch` had made left the hidden table one commit back.
 | A name that only the branch's history has may be given | Otherwise one rename in the source would end a branch for good: the old name could be neither left out nor named |
 
 A third guard came later, for [a new branch that is granted already](bugs/publication-leaks-through-a-pattern.md).
-No guard knows that a new column of a named table is secret, or that a branch will be granted afterwards.
+A fourth is for [one that is granted afterwards](bugs/publication-leaks-by-a-later-grant.md): silence no longer means "all".
+No guard knows that a new column of a named table is secret.
 
 ## The first publication
 

@@ -92,3 +92,25 @@ Not built:
 - Recipes for a `?` inside an expression, for other keys than the primary one, and for texts that ignore case.
 - Reading a long list of keys without the parser and the planner, which are half of that query.
 - Anything for `LOAD DATA`, beyond its JSON. It still converts a table with geometry or checks on one core.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+These statements, as text or prepared, are planned by their first row or key alone. A connection keeps the plan for the
+next that differs only in its constants, until it sets a system variable other than `autocommit`. Results, warnings and
+errors are the same as for any other write.
+
+```sql
+INSERT [IGNORE] INTO table [(columns)] VALUES (constants), ... [AS new] [ON DUPLICATE KEY UPDATE ...]
+REPLACE INTO table [(columns)] VALUES (constants), ...
+UPDATE table SET a = constant, version = version + 1, ... WHERE id {= 5 | IN (5, 6, ...)} [AND version = 3 ...]
+DELETE FROM table WHERE id {= 5 | IN (5, 6, ...)} [AND ...]
+```
+
+| | What is fast |
+|---|---|
+| Constants | numbers, texts, bytes, `NULL`, `DEFAULT`, `NOW()` and `?`; `POINT`, `ST_SRID`, `ST_GeomFromText`, `ST_GeomFromWKB` and `ST_GeomFromGeoJSON` of constants |
+| Other values of `SET` | any without a subquery, a variable or a `?` |
+| `WHERE` | names the whole primary key, and compares integers, bytes, or texts in the default collation |
+| Tables | An `INSERT` must leave out generated columns. An `UPDATE` or a `DELETE` needs a table without virtual ones |

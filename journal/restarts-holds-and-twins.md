@@ -28,3 +28,20 @@ There were two faults:
 - **Both sides inferred life from timing.** Any limit fails behind a link that lags by more. Now the leader names the refused process's random
   instance in the routes, and the holder repeats it, which it can do only if it ran after the other began. The refused process is then told, and says so in
   its next join, which shows the leader that it too is alive. The follower's timer and the leader's spans are gone.
+
+## Corner cases
+
+### One process for each name
+
+A name belongs to the process that joined last, until that process says goodbye or has been silent for 3 s. A later
+start in the same data directory, on the same boot of a machine, takes the name over at once. Any other process waits,
+and the leader announces it in the routes; a replica hears only of its own name. If the holder of the name repeats that announcement in a report, the two must
+have run at the same time. Only then is there a `duplicate_identity`. So a restart never causes one, however late the
+dead process's messages arrive.
+
+### Joins and reports
+
+At each start, before it copies anything, a follower joins. The primary gives it a **start number**, which tells its
+reports from those of earlier starts, and holds the floor for it. Joins that come together share one Raft command, up to 256. Every second it sends a **report** with its durable
+position. Relays pass each report on once, and do not merge the reports of different nodes. The primary publishes the
+**floor**: the lowest position of any member whose hold has not run out, and never nearer the head than `min_history`.

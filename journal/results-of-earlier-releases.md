@@ -77,3 +77,24 @@ On real machines, the first judgement found 1,691 refused reads. Each came less 
 own node's kill, stop or wipe, on a machine whose clock was ahead of the checker's by more than that gap. With the
 faults' times corrected by the measured offsets, the same record has none.
 [The journal](real-machines.md#promises-under-the-full-query-load) has the details.
+
+## On release 62e3f35c
+
+
+**No run gave a wrong answer or lost a confirmed write, but "Available" did not hold in full.** The [known issues](../docs/known-issues.md) have the
+bugs that other tests found. These runs are of commit `6290ba6a` unless they name another, and shared one machine with 32 cores.
+
+| Run | Faults | Confirmed writes | Violations |
+|---|--:|--:|---|
+| A relay 90 s behind, pruning under absent replicas, diamonds and a cycle, at full size | 42 | 64,412 | 0, in 1.1 million answered reads |
+| [`TestStorm`](../docs/promises.md#the-storm) for 5 minutes, at full size, of `67d19667` | 1,134 | 40,301 | [11 of availability,](bugs/voter-lags-in-storm-at-size.md) in 349,189 requests that were due an answer |
+| An outside storm on proxies, for 30 minutes | 840 | 114,962 entries | One `voter replace` took over 60 s |
+| The same on real packets, with near voters | 143 | 10,110 | 0 |
+| With far voters | 127 | 6,725 | 0 |
+| On proxies, with five voters and two promotions | 71 | 11,476 | 0 |
+| With disks that stall, fail, fill and lose power | 63 | 5,357 entries | 4 late answers, while [the sound voters' disks were slow](bugs/failing-disk-delays-big-commit.md) too |
+
+Full size is 3 voters, 6 relays, 240 replicas and 40,000 branches, with a change a second. The outside storm has 22 or 24 nodes, runs for 150 s unless it says otherwise,
+and shares no code with the project. [The journal](the-last-check-of-the-fixes.md) has the details, two false alarms of its checker, and the upgrades under load.
+
+The only run on separate machines is [of commit `1d120bf`.](results-of-earlier-releases.md#the-long-runs)

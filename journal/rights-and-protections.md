@@ -62,3 +62,39 @@ All on one machine at a load average near 50, so only the allocations are exact.
 
 No difference stands out of the noise. `BenchmarkReads` gives what one ref's check adds: under 1 ns with a role on everything, 0.1 µs with two grants, 0.4 µs with 16, and 5 µs at the limit of 256.
 An entry grows by the user's name and one byte.
+
+## Corner cases
+
+These add to [the page on security](../docs/reference/security.md).
+
+`*` alone is the role on everything.
+
+`user grant` and `protect` say so if their pattern matches no ref yet, and
+`user grant` and `revoke` if a wider grant outranks them. If an earlier release has left two databases that differ like
+`İstanbul` and `istanbul`, a grant that names either opens neither: copy one to another name, and drop it.
+
+Other refs and databases do not exist for that user: not by name, by hash, in a diff, in a list, in the change feed or
+in a clone. A user who may not read the default branch must name another, as in ``USE `atlas/release/1` ``. Status,
+metrics and the dashboard need a role on everything, for which `monitor` on `*` is enough.
+A grant covers no database that was dropped before it was given, though a new one may have that name.
+A change of a limited user's grants ends that user's open
+transactions, with error 1213. The primary checks each write against the rights that hold when it commits.
+
+A grant does not hide these:
+
+- the positions and times of other entries;
+- how far a table's `AUTO_INCREMENT` counter has got, from a user who may write some branch of its database;
+- whether the node has a chunk with a given address;
+- the name of a branch that differs only in case from one that the user tries to create.
+
+A limited user's push must bring every chunk that the user may not read, even if the node has it, so no address opens
+hidden rows. Creating a database takes `read-write` on all of it, or on its `main`.
+
+A ref that matches, in any letter case, can be created, and a branch can move forward. Nobody can delete it, rename it,
+move it by force or drop its database. That goes for admins, pushes, `dolt backup` and `undo` too. A mirror whose source
+does so stops copying that database, and says why, until the protection is lifted.
+
+A protected tag and a branch cannot share a name. Only an admin can choose another default branch
+in place of a protected one.
+
+A limit that `user limit` leaves out stays as it is. Lowering `--connections` closes none, and no variable lifts `--timeout`.

@@ -48,3 +48,60 @@ bbolt rather than Pebble, without a measurement: this is a cache, and a full dis
   found incomplete later is dropped, or no second push would ever send the rest.
 - A full clone must be told each file's chunk count first, so it takes a walk and a list in memory. I set a limit (16 million chunks)
   instead of spilling to disk, since `dolt fetch` needs no list.
+
+## Corner cases
+
+These add to the rules in [Put it behind Dolt](../docs/guides/dolt.md).
+
+RelayChain reads and writes Dolt's format `__DOLT__`, feature version 7, and refuses another by name. It is tested with
+Dolt 2.3.0. For later versions up to 2.9.1 it follows Dolt's source code, and is tested with stand-ins for what they
+write; no such version has been run. Dolt adds fields without raising the feature version. A chunk with one that
+RelayChain does not know, and that may hold an address, is refused by name: a push then fails, and a mirror shows as
+failing.
+
+Dolt's stored functions are not run,
+but `SHOW CREATE FUNCTION` and a dump with `--routines` have them.
+
+In a shallow clone, name the branch: `dolt pull origin main`. Dolt 2.3.0 fails on a bare `dolt pull` there if another
+branch points below the clone's depth, as it does with its own remotes.
+
+A clone or fetch sees one position of the log, whatever is deleted or collected meanwhile. A stale node refuses it, as
+it refuses a query. Chunks move over URLs that are signed by the node and last for an hour, so a load balancer must keep
+a client on one node.
+
+A node keeps the roots that it has served to Dolt clients in `dolt/` in its data directory, and makes new ones if those
+are damaged.
+
+### Pushing
+
+Any primary takes `dolt push` from a user who may write: plain, `--force`, new tags, and deletes of branches (`:branch`)
+and of tags (`:refs/tags/v1`, which Dolt 2.3.0 cannot send).
+A push to a name that is not yet a database creates it. A follower refuses a push, and names the primary.
+`relaychain status` has that primary's HTTP address.
+
+- Each ref that Dolt pushes is one log entry, confirmed like any other write.
+- Pushes to different branches do not disturb one another.
+- If the pushed ref changed since Dolt read it, even if it was deleted and created again at the same commit, Dolt reads
+  it again and decides afresh.
+- When Dolt repeats a request whose answer was lost, it gets the first answer. There is no second entry, and a branch
+  that was deleted in between stays deleted.
+- A new branch whose name differs from another's only in letter case is refused. Dolt can check out only one of such a
+  pair, and cannot list the branches of a restored database that has one.
+- The first branch that is pushed to a new database is its default, and a push that would delete the default is refused.
+  A tag alone creates no database.
+- Every chunk is checked against its hash, and a push with a missing or damaged chunk changes nothing.
+- `dolt backup sync` to a primary replaces all branches and tags of the database.
+
+### Push on write
+
+With `@@dolt_replicate_to_remote` Dolt forces the
+branch at each commit, which would remove the cluster's own writes, and it drops a push that fails. Dolt only logs the
+refusal, so the status shows it as `push_on_write` for an hour.
+
+A delete or a tag that cannot be told from that route is refused too, and the error names the SQL call to use:
+
+| The push | Do |
+|---|---|
+| deletes a ref or moves a tag, from Dolt before 2.0 | `CALL dolt_branch('-D', 'edit')` or `CALL dolt_tag('-d', 'v1')` on a primary |
+| has its connection cut | Run it again |
+| goes through a proxy that moves calls between connections | Use SQL, or have the proxy forward TCP |

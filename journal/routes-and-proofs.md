@@ -37,3 +37,27 @@ position comes from a primary that was restored from a backup, and is not believ
 Links are length-prefixed frames over mutual TLS, and ALPN picks the service and its version. gRPC was not tried. The reason for doing
 without was that a record should be read, applied and shown on one goroutine, and written to each follower straight from the log;
 whether gRPC's hand-offs would have shown in the lag was not measured.
+
+## Corner cases
+
+### Choosing a parent
+
+Every upstream sends **offers**, twice a second: its head, the range of its log, and its **route**, the path of names
+from a voter down to it. If it has a new entry that it is not sending to this follower, it says so within 50 ms. An
+upstream is **sound** if it has a route, has not missed two heartbeats, its offers arrive less than a second later than
+usual, and it does not say that it lags itself. A relay that lacks the log that the node needs is not sound. Nor is one
+that is refilling after it was empty or away, except to a node that lacks that data too.
+
+| The parent | The follower takes another |
+|---|---|
+| closes its link, or loses its route | at once |
+| is not sound, and another is | at once |
+| sends nothing, while another listed upstream has the next entry | after 100 ms |
+| answers no request for a proof | after 2 s |
+| is sending a backlog too slowly | after a third of `max_staleness`, and twice as long each further time, since the node's own line may be the cause |
+| is not the first in the list | once an earlier one has been sound for 2 s. One that let the node down is passed over for 4 s, and for up to a minute if it keeps failing a backlog or a job. After five changes in a row, a node that has caught up passes over none |
+
+A join, a snapshot or a backfill moves to the new parent once its upstream has been silent for 2 s.
+On a full line, a parent whose shipments are arriving is neither silent nor late, since its offers wait behind them. While all
+of a node's long links have a queue of 200 ms, it keeps a slow parent for `max_staleness`, unless a near one is sound, and gives a courier
+four times that queue more. While its entries are a second late, it reads no more bulk from afar than it gets of the log, plus five segments a second.

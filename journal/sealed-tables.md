@@ -43,12 +43,39 @@ A wrong seal gives wrong answers, so each way in which a table comes about was g
 | A push, a mirror or a publication of a table that is unchanged | The bytes are the same, so the seal is still true |
 | An index with the row's key in the wrong order, from releases up to 49fb151c | It is in doubt like one under a collation. 81774e5b did not know of these, so its tag, `RCS1`, is not heeded |
 | `ADD KEY` on a text brings a table's other indexes into doubt | They were never compared with the rows, and 81774e5b sealed them as they were. They are now built again, which makes that one `ALTER` dearer by each of them |
-| A pusher, or a follower that takes writes, makes one up | **It is believed.** Such a writer could as well send an unsorted index of integers, which nothing checks. It leaves no verdict or note, so it vouches for no other table, but writes and merges carry it on |
-
-A signature would stop the last, but a seal could then not pass through a clone into another cluster, and checking each push would read the table whole. Neither was built.
+| A pusher, or a follower that takes writes, makes one up | It is [checked at the door](#checking-at-the-door) |
+| A mirror's source makes one up | It is [believed](bugs/unvetted-seal-is-believed.md). It leaves no verdict or note, so it vouches for no other table, but writes and merges carry it on |
 
 A seal changes a table's address, which the lineage goes by. So `make test-thresholds` runs the SQL tests with every such table sealed. That showed no fault of the product,
 but three helpers that stand in for Dolt had to stop sealing what they damage.
+
+## Checking at the door
+
+A pusher [could forge a seal](bugs/forged-seal-is-believed.md), or send an unsorted index of integers, which no reader checks.
+
+| Option | Verdict |
+|---|---|
+| Sign the seals | Not built. One could not pass through a clone into another cluster, and integers have none |
+| Check only a ref's new target, as the other rules of a push do | Not built. A commit in the middle can be read, can begin a branch, and would be the base of the next check |
+| **Check each new commit by its first parent** | I had thought that this reads the table whole. But the parent is sound, so only the nodes that differ count |
+
+One walk over both versions of a tree compares each new key with the one before it, and each inner key with its subtree's last. The hashes of the entries that an index gains
+and loses must add up to those that the rows call for. If they do not, the whole table decides, since the commit may have mended it. A tree in doubt without a seal is left to its readers,
+but for its inner keys. If a follower seals one, the voter checks the base as a reader would, and remembers that.
+
+Dolt 2.3.0 made 133 tables, of about 30 types under keys of each kind, with edits, a merge and `ALTER`s. None was refused. Its own panic left out updates of lines in a spatial index.
+An independent, model-run test wrote about 100 tables of 2,150 rows at a follower, and again with db34dfc and 49fb151c, and pushed their clones to new databases. None was refused.
+Dolt's own rows were, for [two texts](bugs/dolts-virtual-text-misleads-a-search.md) and [an overflow](bugs/indexed-failing-formula-refuses-push.md) in virtual columns.
+
+A table of a million rows with two indexes, one primary and Dolt on three cores of a busy machine, alternately:
+
+| | Before | After | In the check |
+|---|---|---|---|
+| The first push, s | 2.39, 2.25, 2.29 | 3.32, 3.21, 3.40 | 0.89 |
+| A push of one row, median of five, ms | 109, 121, 124 | 137, 123, 134 | 1 |
+| A follower's `UPDATE` of one row, ms | 4.1, 4.0, 3.9 | 5.0, 4.0, 4.7 | 0.3 |
+
+Nearly half of the first is reading the upload again. My first version began an SQL session for each index, which took 0.3 ms more of each commit.
 
 ## What it gave
 

@@ -79,3 +79,55 @@ The engine's own lock functions poll every 100 µs, cannot be interrupted and ne
 The engine lowers the name of a database in places, and branches are case-sensitive. The old cure searched the statement's text for the
 spelling, and found it in literals. A look at the engine's source showed that it lowers a name that it then opens only for a few kinds of statement,
 each of which names one database. So the spelling comes from that one field of the tree, and a query's names are taken as they are.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+A `SET` that is refused assigns
+nothing. `SET GLOBAL` follows the same rules, and gives new sessions on that node their first value.
+
+| Variables | Effect |
+|---|---|
+| `autocommit`, `completion_type`, `transaction_isolation`, `transaction_read_only`, and `tx_...` for the last two | They work as [Transactions](../docs/reference/sql.md#transactions) describes |
+| `sql_safe_updates` | An `UPDATE` or `DELETE` needs a `LIMIT`, or a `WHERE` that uses an index. Otherwise it gets error 1175 |
+| `max_join_size`, `sql_big_selects` | A join that would examine more rows gets error 1104. A search of an index counts as one row, and a query of one table is not limited |
+| `foreign_key_checks` | 0 turns off the checks and actions of [foreign keys](../docs/reference/tables.md#dumps-and-loads) |
+| `sql_select_limit` | It cuts the result of a `SELECT` without `LIMIT`, and of a listing such as `SHOW TABLES` |
+| `max_execution_time`, and the hint `MAX_EXECUTION_TIME(n)` | It ends a `SELECT` with error 3024. The transaction goes on |
+| `time_zone`, the character sets and collations of the connection and the server, `auto_increment_increment`, `auto_increment_offset`, `group_concat_max_len`, `sql_notes` | The effect is as in MySQL |
+| `read_only`, `super_read_only`, `innodb_read_only` | They are 1 on relays and replicas, and 0 on primaries. They cannot be changed |
+| Timeouts, buffer sizes, planner tuning, `unique_checks`, `sql_log_bin`, `session_track_...` | They are accepted, and have no effect. A write is always checked and replicated |
+| `cte_max_recursion_depth` | It is accepted from 1,000 up, and has no effect: a query fails after about 10,000 rounds |
+| All others, such as `timestamp`, `insert_id` and `div_precision_increment`; the hint `SET_VAR` | They are refused, unless the value stays the same |
+
+The default `sql_mode` has MySQL's flags, so a write fails if it divides by zero, takes the logarithm of 0, stores a
+zero date, or reads `'12x'` as a number.
+
+| `sql_mode` | Effect |
+|---|---|
+| `ANSI`, `ANSI_QUOTES`, `PIPES_AS_CONCAT`, `ONLY_FULL_GROUP_BY`, `NO_AUTO_VALUE_ON_ZERO`, `NO_ZERO_DATE`, `NO_ZERO_IN_DATE`, `ERROR_FOR_DIVISION_BY_ZERO`, `TRADITIONAL` | The effect is as in MySQL |
+| `STRICT_TRANS_TABLES`, `STRICT_ALL_TABLES` | The effect is as in MySQL. Without them, `''` is 0 for a number and is stored in any `ENUM`, but any other value that does not fit its column is still refused |
+| `NO_BACKSLASH_ESCAPES` | The effect is as in MySQL. `LOAD DATA` must then say `ESCAPED BY`, and a `LIKE` in a view or a check `ESCAPE` |
+| `REAL_AS_FLOAT`, also as part of `ANSI` | The type `REAL` is refused: write `FLOAT` |
+| `IGNORE_SPACE`, `NO_AUTO_CREATE_USER`, `NO_DIR_IN_CREATE`, `NO_ENGINE_SUBSTITUTION` | They are accepted, and have no effect |
+| All others | They are refused |
+
+| Name | Meaning |
+|---|---|
+| `relaychain_position()` | It gives the position that the transaction reads |
+| `@@relaychain_last_write` | It holds the position of the session's last confirmed write. A write that changed nothing, or failed, gives the position that it read |
+| `@@relaychain_min_position` | Reads wait for this position, or fail with error 1297, as they do if a promotion has undone it, or a change that it showed |
+| `relaychain_epoch()` | It gives the [epoch](../docs/internals/primary-group.md#contradiction-and-promotion) that the transaction reads. A promotion begins a new one, and gives no lost position to another change |
+| `@@relaychain_min_epoch` | The epoch in which the minimum position was written. It is needed only across a promotion by an earlier release, which used positions again. The default, -1, checks nothing |
+
+`SHOW STATUS` has the variables of MySQL's that a node counts, and leaves out the others, such as InnoDB's.
+`mysqladmin status` works too.
+
+| Scope | Variables |
+|---|---|
+| The node | `Uptime`, `Queries`, `Threads_connected`, `Threads_running`, `Connections`, `Max_used_connections`, `Aborted_connects`, `Aborted_clients`, `Connection_errors_max_connections`, `Prepared_stmt_count` |
+| The connection, or with `GLOBAL` the node | `Questions`, `Slow_queries` (those that were logged as slow), `Bytes_received`, `Bytes_sent`, and `Com_select` and its kin for the common statements |
+| The connection | `Ssl_version`, `Ssl_cipher` |
+
+Statements inside a stored procedure or an `EXECUTE` are not counted.

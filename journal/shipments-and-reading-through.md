@@ -62,3 +62,28 @@ A replica could punch out what it has unpacked, but then it could not serve a si
 - **Big requests make a first copy quick.** They do on loopback. On a slow link a relay answers a request only as its own source does, so the tiers
   overlapped badly: 2.04 times one link's time for an empty tree, and 1.64 once requests were sized by the link's rate. The rest was [their order](copying-in-one-order.md).
 - **The simulator would pass the new code as it had the old.** It had run its own copy of the transfers. With [the production code](the-simulator-runs-the-real-follower.md) it found eight faults.
+
+## Corner cases
+
+### Reading through
+
+A query looks for a chunk in the store, the disk cache and the transfers under way. For the first second after an entry has
+overtaken a shipment of up to 8 MiB, it waits for that. It then asks the upstreams in turn,
+beginning with its courier, or else the nearest sound one that holds all the data and is not [far](../docs/internals/replication.md#regions). It uses a connection that carries no bulk. It waits up to
+10 s for a source, and then fails with error 1297. Every chunk is checked against its hash.
+[Size it for 2 TB](../docs/guides/sizing.md#the-disk-cache) describes the cache. When a ref moves that was read in the last
+10 minutes, the node fetches the replacement of each chunk that it had cached, and no others.
+
+Once a transaction has waited for an upstream, it prefetches. A scan asks for the next leaves in its range, and for more
+as it goes, so short scans waste little. Other loops first make their reads in a dry run, which only notes the missing
+chunks, and then fetch those together (`internal/model/chunk/prefetch.go`).
+
+- **Pruning.** A node reports the oldest position that an open transaction or a fill may still ask for, and the floor
+  respects that like any [hold](../docs/internals/replication.md#pruning). Past the hold, or `max_log_bytes`, such a query gets error 1297. So may one
+  that names a commit by its hash, if no ref reaches it.
+- **Outages.** A fill waits out an outage for as long as it had been running, up to 5 minutes. After a longer one, or a
+  restart, it [goes on where it stopped](../docs/internals/storage.md#from-memory-to-disk).
+- **A full disk.** The node reports the problem `disk`, collects, and keeps serving by reading through. It tries again
+  after a pause that grows from a second to a minute, and is at least four times as long as the failed try. Each try
+  first empties the cache.
+- A node that is not whole cannot be seeded from, and says so. One that keeps only some refs cannot be promoted either.

@@ -87,3 +87,16 @@ work on the origin, which is now nine tenths of them.
 - A patch of over 256 KiB is still a shipment, which each node stages whole. An upsert of 4,000 scattered rows takes 490 ms †, and an `UPDATE`
   of as many 105.
 - Reading 1,000 rows back takes 30 ms, of which 13 remain when all chunks are made.
+
+## Corner cases
+
+### Who makes the chunks
+
+| Who | Does |
+|---|---|
+| The store | makes, hashes and checks all chunks but [scripts](../docs/internals/storage.md#scripts) in the background. It begins after 20 ms on one core, or at once on up to twelve when readers want many, a flush waits, or 16 bundles or 8 MB have piled up |
+| A reader | makes only the chunks near its path, unless the store has. The bundle's **signposts** give the addresses of some new nodes, so a parent can be made without them. No chunk is read before it is hashed |
+| A flush | waits for the bundles before it. So the disk never has an entry without its chunks |
+
+A bundle can fail to open, if it needs a chunk that is damaged or was pruned. On a follower it then becomes a gap. A voter
+repairs or fetches what it lacks, and applies nothing more until it has. Queries that had begun ask other nodes too.

@@ -76,3 +76,25 @@ to a region cannot show it. A relay's first extra feed is now the one nearest to
 
 Of three starts with that fix, one still had no short cut. Relays that start empty had spent their trial of the voters while they could take no feed, and filled their feeds with neighbours afterwards.
 They now wait for their first entry (`b3bb404`).
+
+## Corner cases
+
+### What siblings pass on, and how
+
+An upstream that sent each of 40 replicas its own copy would take 40 times as long. So its replicas pass shipments, first
+copies and long records on to each other. Small entries, proofs and loads by hash come from the upstream, unless that is
+[far](../docs/internals/replication.md#couriers).
+
+- **A shipment** goes along a fixed tree, in the order of the replicas' addresses. From its size and the round trips,
+  the upstream picks the quickest of four shapes: to all, or with each replica feeding six, two or one. It enters a host
+  once. A replica on its upstream's own host shares only shipments of over 8 MiB.
+- The upstream names the three siblings above each replica. The replica moves up by one if a sibling fails, or for about
+  100 to 400 ms gives under a quarter of the usual rate, and passes that one over for 10 s to a minute. After the third it
+  takes from the upstream. One that lags also tries the second once, in case the first was always slow.
+- **Records** go to six replicas, or to the root of their number, as [couriers](../docs/internals/replication.md#couriers) for the others, who get only
+  those of up to 14 KiB from the upstream too. That is for replicas within 5 ms of it, and not on its host. A replica whose courier fails, or is
+  about 200 ms late, gets another, and waits up to 2 s for later ones. Own copies would keep a full uplink full, so it takes one only after three couriers that it cannot reach, or that keep it 0.7 s from what they have.
+- The node that made a shipment signs each part, and the upstream signs each record. A replica learns both keys from its
+  upstream, so a sibling can send the true bytes or none.
+- A replica shares if it has `discover`, keeps all refs, and can listen on its `peer_port`, where the others must reach
+  it at its `host`. Otherwise it takes its own copy.

@@ -68,3 +68,39 @@ primaries never had, or one that is older than its bound.
 
 A voter that copies old history from a relay after a promotion has nobody to ask for the date of the entry before it. It refuses times
 before the first entry that it copied.
+
+## Corner cases
+
+### What is signed
+
+- The primaries sign each entry, with an ed25519 key that follows from their secret. A follower learns the public half
+  when it joins, and checks every entry that no voter has handed it. For the unsigned entries of earlier releases it asks
+  a voter for their hashes. It checks a relay's snapshot against a voter's SHA-256 of the refs at that position.
+
+A voter signs each proof together with a random **challenge** of the ask. A relay's challenge is the root of a hash tree
+over those of the asks that wait at it, and each asker gets its path in that tree. So no relay can reuse a proof.
+
+These add to [the page on security](../docs/reference/security.md).
+
+| The key of a | Can | Cannot |
+|---|---|---|
+| replica | read all data; report for itself; pass a big commit or entries, as their origin or upstream signed them, to other replicas | give a node proofs or entries of its own, vote, write without a user's password, or report for another node |
+| relay | also feed nodes, and pass on their reports and joins | vote, write without a user's password, stop the primary, make up an entry, a snapshot or a proof, or a report or a join of another follower |
+| primary | do everything else, and read the passwords of mirrors' sources | make a certificate for a relay, a primary or a replica of the topology |
+
+The primaries sign entries, proofs and the list of forgotten names, and attest each snapshot that a relay gives. So a
+relay's key cannot give a follower a false history, false users or false freshness. A follower that is sent a forgery
+reports `fork`, and takes another upstream. Until it is forgotten, such a relay can still withhold anything, repeat
+reports, keep the floor down, and make its followers resync, or stop until they restart.
+
+A follower signs its reports and joins, and the leader checks each that came through a relay. So a relay cannot end
+another follower's hold, end a `wait` for it, or take its name.
+
+A follower that has entries which the primaries lack stops them, because that is how a restored backup is caught. It
+cannot do so with a lie, since it must show the entry's **MAC**: 8 bytes of HMAC-SHA-256 under a secret that only the
+primaries' key files hold. Followers store and forward MACs without checking them. A report with a false MAC is logged
+and ignored.
+
+Certificates do not expire, so that a wrong clock cannot stop replication. If a follower's key is lost, run
+`relaychain forget NAME`: each node refuses that name, and closes its connections, once the news reaches it from the
+primary. The decision is in the log, so it outlasts a restart and a promotion, and is in every backup that is made after it. Followers leave a forgotten relay, even if they list it. Add the machine again under a new name.

@@ -53,3 +53,45 @@ encoded elsewhere, and the statement's goroutine only checks keys. Three alterna
 | `CREATE INDEX` | 2.72, 2.55, 2.64 | 0.45, 0.34, 0.45 | 0.74, 0.78, 0.67 |
 
 The aim was half of PostgreSQL's time. The load meets it, and the index did in one run of three.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+### Loading files
+
+- Files are UTF-8, UTF-16 with a byte order mark, or what `CHARACTER SET latin1` or `binary` says. A binary column
+  gets the bytes of a `latin1` file, but `SET` cannot use those of a variable beyond ASCII (error 1235).
+- A variable has the default collation of the `CHARACTER SET`, or without one that of the current database.
+- Lines end as the statement says, by default in LF. If none in the first 64 KiB does, LF and CRLF stand for each other,
+  unless the file or its last field is binary. CRLF always stands for LF after a number, a date, a document or an `ENUM`.
+- Blank lines are skipped. An empty field, or a blank number, is NULL, except in a string column; a `NOT NULL`
+  column refuses it.
+- A line with the wrong number of fields, a value that does not fit its column, or a row that breaks a `CHECK` fails the
+  whole load and is named. That holds for values from `SET` too, which cannot have a subquery. MySQL would store
+  something else and warn. Send unwanted fields to a variable: `(id, @unused, name)`.
+- The field of a generated column is passed over.
+
+### Large writes
+
+A load, an `UPDATE`, a new index or a rewritten table takes time and disk in proportion to its rows, in whatever order
+their keys come. Scattered keys that outgrow memory are sorted in temporary files in the data directory, and go into
+their index once. The files take about as much room as the new rows and index entries do uncompressed. They are freed
+when the transaction ends or the node stops, even in a crash, and [`max_transaction_bytes`](../docs/reference/settings.md) bounds them.
+They also [leave room](../docs/internals/storage.md#a-full-disk) for the node's data.
+
+- A load is fastest in the order of the primary key, into a table without `AUTO_INCREMENT`, checks or generated columns.
+  Create other indexes afterwards.
+- Each commit, and each range read of an index inside the transaction, brings that index up to date, as does reaching a
+  [limit](../docs/reference/tables.md#limits). With scattered keys that rewrites most of the index, so load them in one transaction.
+- An `UPDATE` or `DELETE` of one table does not read or write the `TEXT`, `BLOB`, `JSON` and spatial values that it does
+  not mention, unless the table has no primary key or has a virtual column. An upsert or a joined write reads them.
+
+### Limits
+
+| What | At most |
+|---|---|
+| A row, without its `TEXT`, `BLOB`, `JSON` and spatial values | 65,504 bytes |
+| A key | 16,384 bytes; a primary key takes no prefixes and no large types |
+| Edits in memory | two batches of 32 MiB for each index, and 256 MiB for each table, during a statement; 128 MiB between statements |
+| Filters for unique keys that are on disk | about 2.5 bytes a row, and at most 16 batches' worth for each key |

@@ -54,3 +54,49 @@ One primary, relay and replica on one machine, with `gc_interval = "2s"` and 100
 | Of that, what the refs and the log reach at the end, at most | 199 | 198 | 162 |
 
 With collection off, 20,000 one-row commits in one line, on a table of 300,000 rows, take 97 MB on a primary (21 MB of it the Raft log), 76 MB on a relay and 65 MB on a replica.
+
+## Corner cases
+
+### Stakes, and when a full pass is due
+
+A routine pass skips old runs, so the store estimates how much of them has died. As a pass marks a run, it credits each
+chunk to the oldest ref that reaches it. The manifest keeps these credits, called **stakes**: the big ones, and a sample
+of the small ones. Once a delete has left the log (on a replica, at once), the stakes of that ref are presumed dead.
+After a forced move, so is whatever the old target has and the new one lacks.
+
+The estimate decides only when to look, never what to remove. It is too high when, for example, a branch was merged and
+then deleted. If a pass frees under a quarter of it, the stakes go to the refs that hold the data now, and the next pass
+of that size waits twenty times as long as this one took. Data that no pass has marked has no stakes, such as a voter's
+first copy or what the first release stored. `relaychain gc --full` gives it some.
+
+A full pass finds what the stakes miss. It is due when an eighth of the pack bytes, and over 4 MB, could be given back,
+or there are over 32 small packs for each run. After a delete or forced move has left the log (on a replica, at once) it
+is also due if any of these holds:
+
+- the store has at most 16,384 chunks;
+- a write has found the disk full within five minutes;
+- there is one such change for every 20 chunks;
+- 10 ms for each chunk have gone by since the last full pass or the start.
+
+### A full disk
+
+A pass must write before it can remove anything, so the store keeps a reserve of free space: 20 MB, twice the index and
+up to 512 MB for packs, but no more than an eighth of the disk, unless the index needs that. A stage on disk that would eat into it fails with "no
+space left on device". A follower then goes on applying entries without their chunks, so a delete still reaches it.
+A relay logs them without their bundles. [A voter](../docs/internals/primary-group.md#a-full-disk) stops well before the reserve.
+
+Entries leave the last of the reserve free: the size of the index, and up to 4 MB. A replica that gets there drops its
+log, and fetches it again once it has room. A relay takes no more entries until the floor lets it prune some.
+
+Temporary files, which are those of large writes, cursors, searches by place, pushes and a mirror's downloads, leave a quarter of the disk
+free, or 1 GB if that is less. A statement that needs more fails with error 1297, a push fails, and a mirror saves no
+more of its download. Boxes give all their room back.
+
+Shipments that a node only passes on, or has yet to unpack, take at most half of the free space beyond the reserve. One
+that needs more ends there, and the nodes below load the rest by hash.
+
+A write that finds the disk full starts a pass without waiting for `gc_interval`. That drops packs in which nothing
+lives, and rewrites as many others as fit, the emptiest first. A follower then prunes its log even across a gap. Of
+the refs that it lacks it keeps only the latest commit that it has of each, to which a promotion can go back. It never
+gives that up before it has the new one. After a force, the new one may take half of the reserve, if the old one will give that room back. No other data may. If
+something else takes the last block of the disk, free a few megabytes by hand.

@@ -69,3 +69,31 @@ MySQL 9.6 is not always right. The tests allow for the following, and the tolera
 
 A run of 8,000 seeds, about 225,000 expressions, left ten other differences beyond rounding. Each was read, and in each we follow the OGC.
 For example, MySQL says that `MULTILINESTRING((2 2,6 4),(2 7,2 1))` equals `LINESTRING(2 1,2 7)`. A long run still reports these.
+
+## Corner cases
+
+These add to the rules in [Types and functions](../docs/reference/types.md).
+
+A polygon that is cut at the date line, as world maps have Russia and Antarctica, is valid and counts as one area. To make a polygon wider than 180 degrees, give it more vertices.
+
+### Limits on shapes
+
+- A relation that needs the topology of an invalid shape, such as a ring that crosses itself, can fail with error 3037.
+  `ST_Intersects`, `ST_Disjoint` and the `MBR` functions take any shape. Answers about an invalid one may differ from MySQL's. Find those with `ST_IsValid`.
+- On an ellipsoid, a relation or distance can fail with error 1235 if the two shapes together reach both poles, or if their
+  edges cross the meridians of their vertices more than 2 million times. A distance looks at no more than a billion
+  pairs of edges.
+- A row that touches the boundary of a polygon with 10,000 vertices without crossing it takes about 0.2 s in relations
+  other than `ST_Intersects` and `ST_Disjoint`. So does any row near it, if the polygon reaches the date line or a pole.
+
+### Where spatial answers differ from MySQL's
+
+- Longitudes 180 and -180 are the same place, and so are all points at a pole. Bounding boxes compare exactly across the
+  date line.
+- On the ellipsoid, the distance to an edge is to its nearest place, and agrees with PROJ to about 1 part in 100,000.
+  MySQL's can be 1% longer. Its areas are rougher too, by 0.01% for a square kilometre and by more for less.
+- Where the members of a collection or multilinestring meet, relations follow the OGC's definitions.
+- Outside 4326, Dolt's own SQL and `dolt dump` give a geographic shape's bytes with the latitude first. Move such shapes
+  from Dolt by a push or a mirror, or as WKT or WKB.
+- Dolt 2.3.0 lacks the 86 newest systems, such as 8857. If a column is declared with one, a clone cannot read that table,
+  and `dolt status` fails there. Leave the `SRID` out of the column if you use Dolt.

@@ -33,3 +33,22 @@ another package, and a type assertion then fails in silence. Two such interfaces
 sliding window's sum). They were found by listing all interfaces.
 
 Two `init()`s also changed globals of the engine. That is now the hook `Globals`, which runs in `Install`.
+
+## Corner cases
+
+### The stages today
+
+go-mysql-server parses, plans and runs a statement. A **correction** mends one of its faults, at one of the **hooks** on
+that way. `sql/compat/passes.go` lists all corrections in their order.
+
+| In `sql/compat` | Has |
+|---|---|
+| `lex`, `syntax` | tokens; what is done to a statement's text and syntax tree |
+| `hook`, `plantree` | what a correction is; walks over plans |
+| `scalar`, `coerce`, `calendar`, `jsondoc`, `textorder`, `icu` | single values, and their conversions and order |
+| `naming` | what a name means |
+| `functions` | MySQL's functions |
+| `parameters` | the values of prepared statements, and their types |
+| `derive`, `typing` | the collation of every text; types and comparisons |
+| `planning`, `execution` | joins, searches and subqueries; groups, sorts and windows |
+| `tabledef`, `show` | `CREATE` and `ALTER`; `SHOW` |

@@ -55,3 +55,43 @@ two seeks for each letter of each. The check is not part of the log's compare-an
 - Planning cannot be interrupted. Forty CTEs that each join the one before twice keep a core busy, in little memory.
 - A pattern or a JSON path of 10 to 30 MB takes over 1 GB and 10 s inside one call.
 - Statements that are still arriving, prepared statements, and the edits of idle transactions are bounded for each connection, not in sum.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+| | Default |
+|---|---|
+| Connections | 2,000 |
+| Time to log in | 10 s |
+| A statement with its parameters | 64 MiB; past twice that, the connection is closed |
+| A computed value, such as that of `REPEAT` or `JSON_ARRAYAGG` | the same 64 MiB, or the size of its largest argument |
+| A session's user variables | four times that |
+| Levels in a JSON document; in a geometry collection | 10,000; 100 |
+| Tokens in one expression, such as a chain of `OR`s, or in one `FROM` or `WITH`; lists may be longer | 20,000 |
+| Prepared statements on a connection | 16,382, each with 1 MiB of text, and 16 MiB together |
+| Views in a statement, nested ones included | 2,000 |
+| Tokens in the longest expressions of views within views, together | 40,000 |
+| Uses of one table, with each view and `WITH` written out wherever it is used | 10,000 |
+| String literals in a row | 20,000 |
+| Columns in a table, a result or a `SET`; in a row that `<` or `>` compares | 4,096; 256 |
+| Set operations in a chain, where a run of one kind of `UNION` outside a recursion counts as 16 at most | 128 |
+| Growth of a clause, with each result written out where its alias or place stands | twentyfold |
+| Tables in a join | 200 |
+| `BETWEEN` or `CASE` within each other's first operand | 15 levels, or fewer with many `WHEN`s |
+| A regular expression | 256 KiB |
+| A transaction | 30 minutes, 64 GiB of chunks, and 1,024 savepoints |
+| A line in `LOAD DATA` | 64 MiB |
+
+Sorts, groups and joins work in memory. When the node's live heap passes two thirds of
+[`memory_limit`](../docs/reference/settings.md#the-process), it stops the statements that have gathered a sixty-fourth of the limit,
+with error 3170. If that does not help, it stops all that do such work or handle large values, and then the others.
+Fast lookups of small values go on. The same error refuses a statement, a pattern or a JSON text that would not fit once
+it is parsed. From half the limit on, it refuses more user variables and prepared statements to a connection that keeps
+128 KiB of them. From two thirds on, it refuses all but its end to a transaction that keeps as much in rows, values, savepoints and the record of its reads.
+A client that takes nothing for 2 s of a statement that was stopped is cut off. Pages of the change feed share an eighth of the limit, and
+end early when that is taken.
+
+`KILL` and `max_execution_time` take effect between two steps of planning, and between two rows or calls. One step or
+one row can take long if a statement or its values have many megabytes. A node that is stopping waits
+for such a statement at most 4 s past `drain_timeout`.

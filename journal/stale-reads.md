@@ -22,3 +22,26 @@ It uses a connection's bound only when it has no majority. For a read by hash it
 statement needs no ref, and one that does should outlast an election.
 
 **A tighter bound** than the node's would mostly fail, since a follower asks for a proof only every 2 s. So it asks for one more, and waits.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+A node that cannot prove that it was current within its `max_staleness` refuses reads with error 1297. There are two
+exceptions. Neither applies before the node's first proof since it started, and the node's `max_staleness_cap` bounds
+both. Without that setting they hold only for [the node's own accounts](../docs/reference/security.md#a-nodes-own-accounts), since a stale
+node cannot know which users of the cluster were removed.
+
+- `SET @@relaychain_max_staleness = '10m'` gives a connection its own bound for later transactions, and `DEFAULT`
+  restores the node's. A looser bound chooses old data over none, and so may show a branch that was deleted meanwhile. A
+  tighter one makes a follower ask for a new proof when it needs to, which takes a round trip to the primary.
+  `serve_without_proof` does not apply to such a connection. A transaction that begins with a write ignores the bound.
+- A commit is the same everywhere, so a `SELECT` from `` `atlas/HASH`.roads `` or `atlas.roads AS OF 'HASH'` is answered
+  at any staleness. Whatever needs a branch, a tag or the position is still refused, as are `BEGIN` and a hash that the
+  node does not have. A connection may choose any database meanwhile.
+
+A voter with a majority always reads the latest position. Without one it follows these rules too, but first tries for
+5 s: before each read by hash, and before any read within a connection's bound until it has been 5 s without an answer.
+
+For a proxy's monitor, `SHOW REPLICA STATUS` gives the age of a ready follower's proof as `Seconds_Behind_Source`, and
+NULL on a node that is not ready. A ready primary has no row.

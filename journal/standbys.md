@@ -68,3 +68,30 @@ one of three far relays had no voter's link among the busiest before, and all ha
 - If a relay that is the quickest path was itself under load during its very first trial, it is found at the next look, a minute later.
 - A replica's pauses after failed couriers still grow to 20 minutes. It then takes its own copy, which costs bytes, and no hop.
 - After a long partition over TCP, the kernel's own pauses come first. That was not measured.
+
+## Corner cases
+
+### Finding and keeping a short cut
+
+The leader lists all voters and relays in the routes, and each follower keeps that list on disk. With `discover`, a
+follower dials them, six at a time and again every 20 minutes, measures them, and keeps as feeds those that it would
+choose if it listed them. A replica looks only
+if it lists too few sound upstreams, and never takes a short cut from a voter, so the voters' load grows with the relays
+and not with the replicas. Such nodes are dialled at their own `host` and `peer_port`. With `discover = false` a node
+dials only what it lists.
+
+No measurement that was taken under load stands. A trial is repeated as soon as the parent's delay has clearly fallen since.
+A relay also keeps **standbys**, idle links that it measures each second: to every voter, and to at most two relays that
+have once been clearly quicker than its present path. So it is back on its short cut within 5 s of a trouble's end,
+and a quiet cluster does not dial the voters. A standby carries three small messages a second. One that does not answer gets a packet every 1.7 s.
+
+A relay's feed that is clearly quicker than its parent is its **short cut**. The two swap: the short cut sends every
+entry, and pushes the shipments of up to 8 MiB of chunks, while the parent sends only records of up to 14 KiB. So a commit reaches a
+relay three hops down over one link, once. Relays are dealt out to the voters in turn. Longer shipments, copies,
+backlogs, proofs and all that is asked for stay with the parent.
+
+| The short cut | The relay |
+|---|---|
+| is no longer sound, or saves under 5 ms | takes another, or none |
+| brings nothing for 100 ms and a round trip while the parent has the next entry, or is a second behind the parent | takes all from the parent for 4 s, or for up to a minute if a short cut that is sending keeps failing. Once that has been sound for 2 s it sends every record too, so only shipments go the long way |
+| pushes under 512 KiB a second | asks the parent for the rest of that shipment |

@@ -59,3 +59,51 @@ To compare again, start a MySQL that is restarted when it ends, and run:
 ```sh
 RELAYCHAIN_TEST_MYSQL=127.0.0.1:3306 go test -tags gms_pure_go ./internal/sql/compat -run SubqueriesAgainstMySQL -subquery-seeds 1000
 ```
+
+## Corner cases
+
+These add to the rules in [Types and functions](../docs/reference/types.md).
+
+### Joins
+
+A join adds one table at a time, in the order that looks cheapest by the tables' counts of rows. Hints such as
+`JOIN_ORDER` and `STRAIGHT_JOIN` have no effect. `EXPLAIN PLAN` shows how each table is added.
+
+| Its condition has | Runs |
+|---|---|
+| Equalities that an index of the table serves | as a search for each row (`LookupJoin`). An index that serves only some is searched until that has cost as much as a hash table |
+| Other equalities, also `<=>` or an `OR` of up to eight | through a hash table of the table's rows, in memory (`HashJoin`) |
+| A lower and an upper bound on numbers or dates, as with `BETWEEN` | through the table's rows, sorted in memory |
+| Anything else | by testing every pair of rows |
+
+### Subqueries
+
+Scalar and row subqueries, `EXISTS`, `IN`, comparisons with `ALL`, `ANY` and `SOME`, and `LATERAL` tables answer as
+MySQL does, at any depth, and in `UPDATE`, `DELETE`, `INSERT ... SELECT` and `CREATE TABLE ... AS` too. `IN` and `ANY`
+compare values just as `=` does. A derived table or `WITH` with `RAND()` or `UUID()` has one set of rows in a statement.
+A random key of `GROUP BY` cannot be selected: compute it in a derived table.
+
+### How subqueries run
+
+`EXPLAIN PLAN` shows which of these a query gets.
+
+| Subquery | Runs |
+|---|---|
+| Without a reference to the outer query | once. If a column is compared with it, or sought among up to 2,000 of its values, that column's index is searched |
+| `EXISTS` or `IN` over stored tables that are smaller than the outer one or narrowed by an index, and leave 2,000 rows or fewer | first, and an index of the outer table is searched for its keys |
+| Any other, and a `LATERAL` table | for each outer row. An equality with an outer column uses an index, or else a hash table of up to 1,048,576 rows that is built once. A `BETWEEN` on outer columns uses the sorted rows |
+
+### Subqueries that are refused
+
+| Refused | Write instead |
+|---|---|
+| An aggregate of only outer columns, such as `(SELECT MAX(a.x) FROM b)`, when the outer query has no `GROUP BY` or aggregate of its own | the aggregate in the outer query |
+| `UPDATE` with a `LATERAL` table, or with a `LEFT JOIN` of `JSON_TABLE` | a subquery in `SET` or `WHERE` |
+| In `ON DUPLICATE KEY UPDATE`, a column of the query's tables that it does not select | `INSERT ... SELECT` and then an `UPDATE` with a join |
+| In a subquery of that clause, a name that is both a column and an alias of the query | another alias |
+| In a subquery's `HAVING`, an outer column that the subquery also aggregates from a table of the same name | an alias for the outer table |
+| `VALUES()` inside a subquery of `ON DUPLICATE KEY UPDATE` | the subquery in `INSERT ... SELECT` |
+| `FROM a, b JOIN LATERAL (...)`, where the lateral table refers to `a` | `a CROSS JOIN b JOIN LATERAL (...)` |
+| `IN`, `ANY` or `ALL` between a `DATE` and a text that has a time of day, except as a plain condition between columns, with no `=` of a constant in or beside it | a `CAST` of the text |
+| A recursive table in a subquery's `EXCEPT` or `INTERSECT` | `NOT EXISTS` or `EXISTS` |
+| A `FULL JOIN` that refers to an outer query or includes a lateral table | a `UNION` of two outer joins |

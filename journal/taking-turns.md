@@ -80,3 +80,13 @@ about 1.5%, with the histogram of their times.
 The queue has a lane for each user and kind of work, and serves lanes in rotation. So a user with 200 scans slows another's one scan by half, and the same user's write or
 short query not at all. A query counts as long after 10 ms of turns, and only then can it be refused: nothing says beforehand what it will cost. The bound is 128 for each
 processor, where a scan of one second already takes two minutes. It is that high so that 200 scans on two cores, which a user may well mean, are served.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+Replication, Raft and fast lookups go first. Other statements and the change feed take short turns on the cores that
+those leave idle. Users get equal shares, however many statements each sends. A statement is *long* once it has worked
+for 10 ms, and a user's short statements and writes do not queue behind the same user's long queries.
+Fast lookups queue too once hundreds are waiting, each behind its user's lookups of the same form. One that follows a
+pause of 20 ms passes those that do not. Clones and pushes take no turns.

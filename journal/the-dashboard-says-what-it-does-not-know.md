@@ -51,3 +51,25 @@ Most of what was still wrong was in the status, not the page.
 ## Left open
 
 After a restart of all primaries, the leader knows nothing of a node that is down, so that is grouped by kind, and alerts under no relay's name.
+
+## Corner cases
+
+These add to [the page on commands](../docs/reference/commands.md).
+
+| The page says | Means |
+|---|---|
+| healthy | Every node has reported lately, and none has a fault or a lag of 2 s |
+| problems | There are faults. They are grouped by the node that causes them |
+| reports overdue, nodes late | There is no fault yet, but some nodes are late with their reports, or lag by 2 s or more |
+| nodes not heard yet | The leader is new, or those nodes have just started |
+| partial view | The node that serves the page cannot reach the leader, as in an election |
+| no answer | The node that serves the page has stopped answering |
+| not logged in | The node refuses your user or password. Reload the page to give another |
+
+In the last three cases all nodes are hatched, and the figures read "unknown". The page resumes by itself.
+
+The chart has the last hour, in steps of 10 s. It outlasts a reload and an
+election, as silence does, but a primary that restarts forgets it. A silent node's place under its relay outlasts that too.
+
+The arrow keys move within the map, and a tag is chosen as `refs/tags/NAME`. A choice looks like this in the address:
+`http://HOST:7400/#node=replica-77&database=atlas&branch=edit&position=1207`.

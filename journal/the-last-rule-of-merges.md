@@ -59,3 +59,24 @@ it states the truth. With 2,500 seeds, 4,852 of 7,500 merges were right by thems
 
 A merge across a copy reads the table as it was before the drop. For one new row in 262,144, on two shared cores, that took 22 to 23 ms in three runs, and 4 to 5 ms at 62e3f35c.
 It took 280 to 359 ms while each row was decoded; now equal bytes of one type are not.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+A value follows its column through renames, and by name through a table that is loaded again. An edit of a dropped column clashes,
+and a new row merges without that column. But **if a side has lost a column and has gained any, a value in the lost column clashes. So does
+one in a column that was replaced by a copy, unless the copy had exactly its values,** and those were not all `NULL`. A `NULL` is a value if a default
+would take its place, and to delete a row with such a value clashes too. An older column counts as gained if it got the lost values, its first values,
+or most of those that it lacked. If both sides have lost and gained alike, the table clashes where just one has the new column's default. Reverts and
+cherry-picks follow the same rule.
+
+In `--column=TABLE.OLD=NEW`, `OLD` is the name before one side changed the columns, and `NEW` the name after; a revert goes from the later name to
+the earlier. Repeat the flag for each column. `NEW` must hold every value of the type of `OLD`, and values are carried as they are. Put a name that
+has a dot or `=` in backticks. The flag holds for one call, with one revision or range, and fails if there is nothing to pair. The preview does not take it.
+If the branch has `NEW` already, `--column=TABLE.NEW=` gives up its values there; to keep them, run the `UPDATE` on the branch too. Give the flag unasked if `NEW` was
+computed from `OLD` before the branch began, or over values of its own, or if `OLD` had only `NULL`s: that looks like a plain `DROP`.
+
+A commit of Dolt's or of an earlier release may stand for several steps. A value also clashes if that has emptied its column, and the table
+does if that may have exchanged names. [Some such commits](../docs/known-issues.md) look like an `UPDATE`. Squashes, cherry-picks, reverts and amends
+that are made here keep their steps known by lines in their messages, such as `Carried over:`.

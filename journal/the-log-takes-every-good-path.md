@@ -117,3 +117,20 @@ are 200 ms late, so its lag should rise by a few tenths of a second about once a
 A relay that borrows a node further down the tree puts that name in its route, so a listed upstream's route could run through the
 hearer for a moment. The cycle was real and harmless, but not the operator's. Only a cycle without a borrowed link is reported now.
 This cause was found by reading; the logs of the run that showed 57 such warnings were not kept.
+
+## Corner cases
+
+### Which feeds a node takes, and what they carry
+
+| Limit on the feeds besides the parent | Reason |
+|---|---|
+| Only records of up to 14 KiB, with all their chunks inline | A big entry crosses a line once. Small entries that overtake it wait in memory, up to 256 of them |
+| None while they come to over 512 KiB a second, and never a backlog | The extra bytes are bounded, whatever the primary writes |
+| None once the node is 2 s behind, until it has caught up; nor while bundles come [detached](../docs/internals/replication.md#moving-a-change) | It could not use them yet |
+| None for 4 s after all links were 200 ms late at once | The queue is then on the node's own line, and copies would lengthen it |
+| None from an upstream whose route runs through the node itself | A cycle must carry nothing back |
+
+Each node measures the round trip of its links, and tells the nodes below how long an entry takes to reach it. A relay
+takes the feeds with the least delay. For its last feed it takes one whose delay differs from the others', because that
+is the sign of another path, and feeds over one path fail together. A replica takes the upstreams that it lists before
+any other, and never takes a [far](../docs/internals/replication.md#regions) one that it does not list.

@@ -25,3 +25,23 @@ Still periodic are the tasks that measure or tidy, the copy of old log, the spoo
 
 **One backoff.** `base/backoff` has the pauses that double. Two of them had added a constant each time, and now only double. Timeouts that are shifted by a count, in
 ticks or without a bound, were left as they are.
+
+## Corner cases
+
+### The parts today
+
+The code is `internal/primary`. Its package `consensus` has one voter's decisions, with no I/O or clock. `command` has what
+the Raft log holds, `machine` what that does to the store, `room` the policy for [full disks](../docs/internals/primary-group.md#a-full-disk), and
+`promotion` [the way to a new epoch](../docs/internals/primary-group.md#contradiction-and-promotion). `Group` assembles these parts, each of which uses only those above it:
+
+| Part | Job |
+|---|---|
+| `seat` | holds the Raft core, and has the waits for a command, a read barrier or a change of the voter's standing |
+| `links` | connections to the other voters, directly or by a detour |
+| `tickets`, `milestones` | [fencing](../docs/internals/primary-group.md#fencing); the record that shows [an old disk](../docs/internals/primary-group.md#a-restart) |
+| `raftLog`, `history` | the Raft log on disk; [the log from before a snapshot](../docs/internals/primary-group.md#a-voters-history) |
+| `routing` | what flows down to followers |
+| `supply` | moves the chunks of writes between voters |
+| `applier` | applies what is committed, and takes snapshots |
+| `writer`, `asking` | [a write](../docs/internals/primary-group.md#a-write); one that [the leader makes for another voter](../docs/internals/primary-group.md#many-writers-on-one-branch) |
+| `leadership`, `hearing` | the leader's work for followers; the wait for them after a cold start |

@@ -57,3 +57,14 @@ floor must have passed it at a moment when that node's own hold had run out, by 
 because Go's collector closed it, so that bug now keeps the whole shipment. A source that is trusted went
 unnoticed while corruption only hit shipments, which have checksums of their own. With a duplicate applied, a relay's feeder spun and the run
 hung instead of failing, so that bug is now aimed at a lone replica.
+
+## Corner cases
+
+### What the simulator checks
+
+`internal/verify/sim` runs whole clusters in simulated time, inside Go's `testing/synctest`. Relays and replicas are the
+production code from the sockets inwards, transfers and the cache included. Links have a rate and a delay, and can be
+cut, reset or made to corrupt chunks. All links into a region can share one capped line, which bursts then overload. The simulator checks the promises after every frame, then heals the cluster and
+demands that it converges, that the floor reaches the head, that traffic falls to heartbeats, and that no file,
+goroutine or rolled-back chunk is left. Scripted cases cover pruning under long transactions, spoilt caches and spoilt
+shipments, and demand that a region is well soon after a burst or the loss of its relay.

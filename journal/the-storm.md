@@ -204,3 +204,58 @@ Seven smaller storms of the same program, with a checker that shares no code wit
 faults. They lost no confirmed write and revived no branch. Three answers `AS OF` a time showed a
 [known issue](bugs/as-of-time-changes-later.md), and two of the storms had refusals, which
 [the journal](leads-from-the-last-checks.md) explains.
+
+## The storms in full
+
+`TestNemesis` has small rows, fast links and `discover = false`. `TestStorm` strikes the same faults at a cluster that
+uses all its ways of moving data:
+
+| | |
+|---|---|
+| Nodes | three or five voters; followers that keep all, some or nothing; discovery and siblings on, with a proxy on those links too |
+| Links | each node can send 40 MiB a second |
+| More faults | links that are 3 s late or capped at 1 MiB a second; faults between replicas alone; a follower cut off from all relays; nearly full disks, also on all voters at once; a change of `keep`; a damaged cache |
+| Rare operations, with `-rare` | a leader whose links to the voters grow 3 s late, or are capped; a voter cut from the leader, also one way; a voter removed and added again; a backup restored beside the cluster; replicas that join with a token, also below a dead relay, and stop, die or are cut off during a `wait` |
+| More clients | deletes of up to `-undone` branches, and their undo; bots that claim one tile; writes that are sent twice; commits from one row to `-largest` MiB; many writers on one branch, with counters, locked transfers, views, foreign keys and generated keys; a copy made from the change feed's rows; users and protections that come and go; changes of the default branch; a mirrored Dolt server that collects; `-queries` plain lookups a second |
+
+A read or a write that is refused, ends with error 1180 or gets no answer in 15 s is a violation, unless its node, or at
+least half of the voters, was struck during it or in the 5 s before. A big commit has longer, and a clash is an answer. A
+fault excuses only what it can cause:
+
+| Fault | Excuses |
+|---|---|
+| Between replicas; loss of the relays; `keep`; the cache; a jump of the clock | nothing |
+| One link between voters | nothing, unless so many other voters are struck that no majority is left |
+| A majority of the voters is nearly full | all writes, and the reads of those voters |
+| A damaged disk | one restart, for 10 s from the moment when the node logs that it has found the damage |
+
+A node counts as struck until it serves again, but for no more than 30 s after its fault. `voter lead` must succeed unless a voter is struck.
+
+`TestRareOperationsInAStorm` is the storm with `-rare`. It loses the majority more often, and so judges fewer refusals.
+`TestEachRareOperation` goes through all the rare operations, with no other fault on the voters that could excuse them.
+
+`TestLossyStorm` is the storm on real packets: every link of a follower has a round trip of 40 ms, jitter and 1% loss.
+In `TestLossyStormWithFarVoters` so has every link between voters, and the lead is passed round.
+`TestThePrimariesAreLostInAStorm` loses all voters for good while big commits are on their way, promotes a random node
+that keeps everything, and then loses that one too. `TestTwoPromotionsLeaveConfirmedWritesBehind` promotes nodes that lack
+confirmed writes, and demands that their positions are refused.
+
+## Checked by set scenarios only
+
+These promises are not judged under random faults. The tests are part of `make test`, scaled down.
+
+| What | Tests |
+|---|---|
+| Three days away | `TestReplicasReturnAfterThreeDaysOfChurn`, with 216,000 changes at full size, and the [simulator](../docs/internals/replication.md#the-simulator) |
+| Millions of tombstones | `TestTombstonesLeaveNothingBehind` |
+| A delete and re-creation behind a relay that lags by 90 s | `TestDeleteAndRecreateBehindALaggingRelay` |
+| Cycles | `TestARingFallsToHeartbeats` |
+| The lag, an absence, diamonds and a cycle in one cluster | `TestALaggingRelayAnAbsenceAndACycleTogether` |
+| Deletes and reads while all voters are full | `TestFullVotersRefuseWritesAndGoOnDeleting` |
+| Voters with new names; the rights of tokens | scenarios in `test/faults` and `test/operations` |
+| Undo by user, restores of a whole cluster, `forget`, a running write at SIGTERM, changes of certificates | scenarios in `test/operations` |
+| Data of earlier releases | their own files, in `test/operations` |
+| `KILL QUERY`, implicit commits, schema changes, named and table locks, reads by hash on a stale node | tests in `internal/sql/server` |
+
+The runs of `TestStorm` above had no rare operations. Nothing was run with 2 TB:
+[performance](../docs/performance.md) is measured on at most 20 GB.

@@ -57,3 +57,24 @@ Measuring an entry takes 150 ns and no allocation. Summing up 1,000 members take
 - An entry counts when it shows. A read may then still wait for its data, on a node that is fetching.
 - While the log's times stand still, after the primaries' clocks went back, lag reads zero.
 - The history is in memory. A voter that has restarted and then leads has only what came since.
+
+## Corner cases
+
+These add to [the page on commands](../docs/reference/commands.md).
+
+`WHOLE` is `yes` for a node that has all the data, and `kept refs` for one that has all that its `keep` names. One that
+is still fetching shows `filling`, or `at` and the last position at which it was whole. A relay or voter that may still copy
+old log or commits shows `not its past`, which is `fills_history` in JSON. `HITS` is its
+[hit rate](../docs/guides/sizing.md#the-disk-cache), and `DISK` includes its cache. `FEEDS` names the upstreams from which it
+takes small entries at once, the parent first.
+
+A node that cannot reach the leader shows itself and its links. In `LAG`, "over" gives the age of a change that the node still
+lacks; a silent node counts as if it had not moved. `LINK` is a mean. `relaychain_lag_seconds` includes the age of entries
+with which a node catches up.
+
+Wall clocks do not count, since nodes read the primaries' time over their links. A link that is always slower in one direction
+makes the figure wrong by half of the difference, and `doubt_ns` bounds that. A node that lacks a change's data shows it, and so
+counts, before it has fetched that.
+
+`copying` is of the refs on a follower, and of all the data on a primary. `up` leaves down a primary whose data is from
+before a promotion, and ignores the ports of a topology file.

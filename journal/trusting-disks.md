@@ -39,3 +39,22 @@ Real processes, 20 writes a second; all voters lose power, and the former leader
 | 4 of 5 | 11.2 s |
 
 The tests are in `internal/primary/vouch_test.go`. Those of a copy need a filesystem with times of birth, and so does the rule.
+
+## Corner cases
+
+These add to [the runbook](../docs/guides/runbook.md).
+
+If most primaries' machines or containers have restarted, the group cannot know that their disks were not rolled back. It
+answers nobody until over half of the relays have reported, or without relays, over half of the listed replicas. In a cluster with
+either, if any follower was in touch and current before the restart, one such must report too. If the primaries'
+data directories were copied meanwhile, as in a move or a restore, it waits for every follower, or if it knows none, for a first. The status
+says `unvouched`, and names those that are missing. A follower that has more than the primaries stops them.
+
+A rebooted primary also waits for every other primary, unless those have a leader.
+
+`trust_disks = true` on all primaries gives that word by itself, 10 s after a start. It never does so for a disk that is blank, a copy or known to be
+old, nor against a follower that has more. **The snapshot of a whole disk or machine passes, and can then lose confirmed writes,** so set it only if you never restore a primary so.
+
+Always `promote` after you have restored the primaries' machines, since some restores leave no trace: a machine that comes
+back with its memory, a copy from before the first start, or the snapshot of a disk that is from before the first listed
+follower or has as much as most relays. The group then takes writes until a follower that has more reaches it.

@@ -50,3 +50,24 @@ A branch that another user has made of one of the commits is listed too. So is [
 It does not watch the refs outside its plan, since every write of another user would defeat it. It lists what the user changed meanwhile instead.
 
 The search for the culprit begins at blame, which shows the committer, and `--author` used to set that too. Now it sets only the author.
+
+## Corner cases
+
+These add to [the page on commands](../docs/reference/commands.md).
+
+| In the plan | The ref | It is |
+|---|---|---|
+| `restore` | was deleted since | created at its old commit, as a new incarnation |
+| `replace` | was deleted, and another has its name | the same, after a delete of the other. The entry has both changes, in that order |
+| `move` | has moved | moved back by force |
+| `delete` | was created since | deleted |
+
+All of it is one entry, so an undo can itself be undone. A whole database also gets its default branch back, and a
+dropped one returns.
+
+With `--by USER`, each ref goes back only to where anyone else last left it, so the others can go on working. The plan
+lists as `leave` each ref that keeps a change of that user: another has changed it afterwards, has made it from one of
+the user's commits, or has merged, squashed or picked one into it, or it is protected. Mend those with `dolt_revert`. A copy
+is known by its edits, so another's commit that makes the same edit may be listed too. If a promotion has left the primary
+without one of the user's commits, it lists each ref that may have a copy. Nothing returns of a database that
+another has dropped.

@@ -13,7 +13,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
 - lossless-retyping-refuses-edits: `--column` does not resolve it, and no other fix was tried.
 - mysqldump-refuses-all-databases: no fix was tried.
-- many-given-up-values-clash: no fix was tried.
 
 ## The argument holds
 
@@ -58,16 +57,19 @@ These come from independent, model-run tests of the fixes.
 - A relay that is still copying seems to ask for another copy for each replica that falls behind: 147 MB for 51 MB of data, in one run with two paused replicas.
 - A new follower with a log of under 32 entries now takes a first copy at its first gap. Other short simulated tests may therefore no longer reach the fill by hash, as one did not.
 - `TestSiblingsShareShortShipmentsAndLeaveNoDeliveryOpen` counted 5.06 copies against a limit of 4, once, under the race detector on crowded cores. That was not traced.
-- The storm with 240 replicas has not run since voters [confirm at the majority](confirming-at-the-majority.md). A big commit still waits for a slow leader's disk, and a change of members syncs while it is applied.
+- The storm with 240 replicas [has not run on cores that suffice](the-brief-at-its-size.md#on-one-machine). Relays have no rule for [when all are slow](when-all-are-slow.md). A big commit still waits for a slow leader's disk, and a change of members syncs while it is applied.
 - Merges are still refused across a copy that is swapped in, and where each side dropped another column. See [both sides migrate](both-sides-migrate.md#what-is-left).
 - The preview of a merge does not show that both sides changed the database's collation. That was only read. `NULL` for a required geometry is error 1048, and 3673 in MySQL.
 - `TestRandomMergesPicksAndRevertsGiveTheModelsRowsOrClash` failed once, and its output was lost. It took a hash with the word "error" for an error, which is mended. 3,600 seeds have passed since.
 - The lag that a node reports is wrong by half of the difference on a link that is slower one way, and a relay could falsify it for the nodes below.
+- The image and the unit have only been [imitated with mounts](bootstrap.md), and not run under a container engine or systemd.
+- The voters could judge a rule of [expiry](expiry.md) at a delete's entry, and carry its times through a promotion. Under a rule for a whole database, a former default branch expires.
+- `gc --full` moves a pack's records in the order of their addresses. On data larger than memory, neither that nor a later scan was timed.
 
 ## Leads for speed
 
 - [Sending a transaction's leaves before `COMMIT`](trees-built-ahead.md#sending-ahead) would gain at most 9 ms for an edit of 1,750 rows, by computation.
-- [The store's deltas could be made after the entry has been sent](the-editor-keeps-its-edits.md#what-it-gained), for about 1 ms of a big edit.
+- [Four small leads](pages-ahead-of-the-heap.md#what-is-left) on a big edit's way come to about 3 ms.
 - Shipments do not race while [a short cut is in doubt](a-short-cut-in-doubt.md#what-is-left).
 - A scan could go a leaf at a time: a count by tag costs 0.8 of PostGIS's, against a target of 0.5. `GROUP BY`, `LIKE` on a tag and sums of `DECIMAL` are not handed to the table.
 - Only the quick path keeps a prepared statement's plan, since the planner's depends on the values. Lists of over 4,096 keys are planned in full, at about 10 µs a key.
@@ -75,7 +77,8 @@ These come from independent, model-run tests of the fixes.
 - The first check of an unsealed table is a third slower for its [notebook](a-notebook-of-checks.md), and Dolt's first push onto a sealed table costs one whole check.
 - 40 empty replicas take 1.8 to 2.4 times one copy's time with tiny [volumes](a-copy-in-volumes.md), and the rest is not traced. No copy of over 4 GiB has been run, and [the parallel stages of a copy](unreleased/81774e5b/the-stages-of-a-copy.md) are not ported.
 - Listing all columns is quadratic in go-mysql-server's `SchemaForTable`: a third of 1.4 s at 2,000 tables.
-- A relay's CPU for a changeset still misses its target of 2 ms. [Scripts](leaves-when-they-are-read.md) took a third off, and the nodes above the leaves are most of the rest.
+- A relay's CPU for a changeset still misses its target of 2 ms. [Scripts](leaves-when-they-are-read.md) took a third off a young map, but once their chains are full, [a third goes into ending those](what-a-changeset-costs.md#the-profile).
+- The origin's cache keeps dead versions and loses live ones, for 7% of its CPU. [A profile-guided build, huge pages for all and larger caches](what-a-changeset-costs.md#what-lost) gained nothing.
 - [The origin's CPU](what-stalled-the-trunk.md#what-is-left) goes into the 120 nodes that a changeset keeps. A link is still packed after its turn, and edits of over 1 MiB that are in trees hold the turn through a round.
 - Rows with generated keys, checks, foreign keys or new unique values could be [foregone](foregone-rows.md#the-design) too.
 - [Boxes](boxes.md#what-is-left) could outlast a start and a large commit. A branch's first window costs 0.62 of PostGIS's, and a window of 1,000 up to 0.8.
@@ -84,3 +87,5 @@ These come from independent, model-run tests of the fixes.
 - In [a crowd of lookups](a-crowd-of-lookups.md) all pass one lock, which was measured on two cores only. A starved former leader still delays its own clients by seconds.
 - A returning node's backlog holds 32 MiB, and later commits wait there with their bundles. By arithmetic it overflows after some 30,000 changes, and the oldest are then loaded by hash. It could drop the newest bundles instead.
 - When 40 replicas leave a starved relay, about 5 MB more than usual cross the link, and the worst lag was 1.2 s, against 0.15 s with four. That was not traced.
+- One row, written at all of three distant voters, makes [24 to 29 commits a second](five-ways-to-land.md#the-figures), and a write takes up to 1.7 s.
+- The check of a big push reads the upload a second time, which is nearly half of its cost.

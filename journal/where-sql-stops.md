@@ -65,3 +65,36 @@ A second reader looked again, for the 2,000 lines by which the folder had grown 
 
 Imports and package clauses take 4,400 lines, so joining small files would lower the count, and make nothing simpler. It was not done.
 Keeping lines within 120 columns added about 400.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+The dialect is that of [go-mysql-server](https://github.com/dolthub/go-mysql-server). These get error 1235:
+
+| Refused | Write instead |
+|---|---|
+| `@n := ...` inside an expression | `SET`, `SELECT ... INTO`, or a window function such as `ROW_NUMBER()` |
+| `ROW(a, b)` in an expression | `(a, b)` |
+| `IS [NOT] UNKNOWN` | `IS [NOT] NULL` |
+| `SOUNDS LIKE` | `SOUNDEX(a) = SOUNDEX(b)` |
+| A condition as an operand of a comparison, as in `a IS NULL = b`. After a longer condition the error is 1064 | `(a IS NULL) = b` |
+| A locking clause after `LIMIT 1 INTO @a` | `INTO` last, or before `FROM` |
+| `RESPECT NULLS`, `SQL_BUFFER_RESULT` before a column, the prefix `SQL_TSI_` | the statement without it |
+| ODBC's escapes, such as `{d '2024-01-31'}` | plain SQL |
+| `EXPLAIN FORMAT=JSON` | `EXPLAIN PLAN` |
+| `OPTIMIZE`, `REPAIR`, `CHECK` and `CHECKSUM TABLE`, stored functions, `XA`, `HANDLER`, `SHOW ENGINE`, `SHOW OPEN TABLES` | |
+
+Rarer forms get error 1064, such as `a JOIN b JOIN c ON ... ON ...` without parentheses, `DELETE FROM t.* USING`,
+`SERIAL DEFAULT VALUE`, `ASCII` or `UNICODE` for a character set, and two `CHECK`s on one column.
+
+Index hints, and the `ALGORITHM` and `LOCK` of a change, are accepted and have no effect. A result without an alias is named
+by its text, in which a few spellings are restated: `MAX(año)` is called ``MAX(`año`)``.
+
+A subquery with the alias `o`
+cannot refer to an outer `O` (error 1235).
+
+- Triggers, stored procedures and functions, events and temporary tables cannot be created. Of those that came from Dolt, only
+  [procedures that read](../docs/reference/history.md#stored-procedures) are run. `SHOW`, `information_schema` and a dump have them. A
+  trigger can be dropped.
+- A table whose definition cannot be read has no columns in `information_schema`. It can be dropped.

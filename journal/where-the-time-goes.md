@@ -122,7 +122,7 @@ The origin took 16 to 21 ms of CPU for each, against 28 to 33.
 
 ## After foregone rows, scripts and the rules for slow nodes
 
-These are `2c7fc984`'s three runs of the main benchmark, on one quiet machine. **No run at full size has been made of it,** so what scripts gain for 240 replicas is not known.
+These are `2c7fc984`'s three runs of the main benchmark, on one quiet machine.
 
 | ms in each stage | Typical, about 20 rows | The slowest 1%, about 4,100 rows |
 |---|---|---|
@@ -144,3 +144,5 @@ Three voters, a relay and a replica were offered 800 changesets a second for 4 s
 | Seconds that the host kept the 32 cores waiting, in two minutes | 516, 167, 1 | 179, 104, 301 |
 
 The first run of the new program was the worst of all, and was not traced. At 350 a second for a minute only the one quiet run ended within the 105 s that I had allowed with the import. It was `da4e7e51`'s, with a median of 25 ms and a p99 of 188.
+
+[The run at full size](the-brief-at-its-size.md#on-separate-machines) came later, and so did [the release's figures](figures-of-the-seventh-release.md).

@@ -54,7 +54,7 @@ dropped and added again, by taking that side's whole row or its absence.
   in its column, and only the side with a new row can win that. A table counts as replaced if one deleted a row and changed all the others.
 - A value clashes too if Dolt or an earlier release reverted a drop of a column that was dropped twice, unless that restored the later one's values.
 - The lines in messages begin `Dropped and added again:`, `Perhaps dropped and added again:`, `Carried over:`, `Copied inexactly:`, `Brought back:`,
-  `First default:` or `Reverts:`.
+  `First default:`, `Earlier name:`, `Added and dropped:` or `Reverts:`.
 
 ## What is left
 

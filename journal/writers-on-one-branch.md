@@ -37,3 +37,22 @@ way to submit a chain of proposals at once.
 `dolt_branch('new', 'src')` reads `src` and creates `new` a moment later. If `src` moved in between, a client could see that move, then no `new`, and then
 `new` at the older commit. So every ref that an operation read goes into its proposal as an update that changes nothing. After a
 conflict the operation takes its turn on that ref and decides again, and gives up if a ref it would change is a new incarnation. `TestRaces` has the cases.
+
+## Corner cases
+
+These add to the rules in [SQL](../docs/reference/sql.md).
+
+- An autocommit statement that meets a clash of rows is run again on the new head, so `SET n = n + 1` from many sessions
+  neither fails nor loses an update. So is one whose reads no longer hold. `LOAD DATA` gets error 1213 instead, also
+  if a row that it skipped as a duplicate has changed. Other writers of the
+  branches that it writes or reads [wait](../docs/internals/primary-group.md#many-writers-on-one-branch) during that second
+  run. Send the writers of one hot row to the leader, where the others need not also wait for each commit.
+  From a primary in another region, such a run holds up the branch for up to a second.
+  A `SERIALIZABLE` one that reads all branches, as `dolt_branches` does, is run again for only half a second, and then gets 1213.
+- An `ALTER TABLE` or `CREATE INDEX` keeps no writer waiting for long: it is run again only on the rows that others
+  changed meanwhile. It needs a whole second run if one of those rows makes it fail, if it adds or removes
+  `AUTO_INCREMENT`, renames the table or has a default such as `UUID()`, or if it changes foreign keys while the table at
+  their other end is written.
+- At the leader of [distant primaries](../docs/guides/deployment.md#primaries-in-three-regions), a transaction that has only
+  written may be on an old position, if that leader was deposed as it began. Its counts of changed rows are then of that
+  position, and its first read or its `COMMIT` gets error 1297.

@@ -143,3 +143,24 @@ With no delay, `LOAD DATA` of 200 MB took 7.8 and 5.1 s at a replica, against 6.
 
 A storm of four minutes, with three voters and half of the writes sent to followers, had 6,163 confirmed writes and no violation. Four safeguards were
 taken out to see their tests fail: the `latest` view, the origin's check, the ceiling's incarnation, and the tie of a holder's writes to its connection.
+
+## Corner cases
+
+These add to [the guide to editing](../docs/guides/editing.md).
+
+| | Round trips |
+|---|--:|
+| A transaction of any length, a write in autocommit, or a branch procedure | 2 |
+| A read in autocommit, a `READ ONLY` transaction, or anything by a user who may not write | 0 |
+| Preparing a write outside a transaction; a new table; a call on a named lock; a new range of generated keys, and for them a look at branches that the node lacks | 1 more |
+| A statement that runs again; `--amend`; a `dolt_commit` of earlier writes; protected reads of other branches or of history | 1 to 3 more |
+
+- The primary checks the user's password again. An account that only the follower's users file has gets error 1227.
+- The primary holds new rows to [the rules of a push](../docs/guides/dolt.md#what-dolt-does-not-heed), but for checks that may go by the time zone.
+  So a table whose rows already break a check, as a mirror's may, is renamed or brought back only at a primary.
+
+A write whose answer was lost is sent again only if it can never land. `IS_USED_LOCK` adds 2^31 to the id of a connection
+on another node.
+
+With `@@relaychain_max_staleness` or `serve_without_proof`, a transaction on a node that is cut off begins at the node's
+  own position. Its commit is checked as always.

@@ -100,3 +100,54 @@ compared only on tables with a key.
 
 A prefix is cut by bytes, so under `utf8mb4_0900_ai_ci` the equal texts `élève` and `eleve` keep different numbers of letters.
 We search by the letters that always survive, a quarter of the length, and test each row.
+
+## Corner cases
+
+These add to the rules in [Tables](../docs/reference/tables.md).
+
+Dolt 2.3.0 answers these wrongly, and RelayChain as MySQL does:
+
+- an `UPDATE` or upsert that changes only case or accents, under a collation that ignores them;
+- `IN` lists and subqueries, and hash joins, under such a collation;
+- `NOT IN (subquery)`, and merge joins on several columns, where there are NULLs;
+- `<>` on an indexed `DOUBLE` or `DECIMAL`, and `<` or `>` with a bound finer than the indexed column;
+- a join that searches an index for a value of another type, such as 2.5 in an `INT`, or that has both `<=>` and `=`;
+- a comparison of a `DECIMAL` column with a value that has more digits, such as `price < 2.549`, also in a `CHECK` or a
+  generated column;
+- a join or subquery that compares a text with a number or a date, or an `ENUM`, `SET` or `YEAR` with another type. The
+  text or the member is converted, so an index on it is not used; comparing a `YEAR` column with a date or a time is
+  refused;
+- `<` and `>` between an `ENUM` or a `SET` and a text, which go by the member's name, and `GREATEST` and `LEAST` under a
+  collation;
+- the checks of a table with a virtual column or an index on an expression, which Dolt neither tests nor shows.
+  A column that one reads cannot be renamed or dropped;
+- trailing spaces, `'ß'` and combining accents under [most collations](../docs/reference/types.md#collations); `STD` and `VARIANCE` of
+  integers; a `YEAR` beside a constant such as 99;
+- `UNSIGNED` on a `DECIMAL`, `FLOAT` or `DOUBLE`, and the places of `DOUBLE(8,2)`, which Dolt ignores;
+- a decimal inside a `JSON` value, which Dolt stores as a string;
+- a joined `UPDATE` or `DELETE` beside another table or revision of the same name, which Dolt may change instead;
+- `DISTINCT`, set operations, `<=>` and comparisons of rows, under a collation that ignores case;
+- several [aggregates and window functions](../docs/reference/types.md#groups-sets-and-windows), such as a `SUM` beyond 2<sup>53</sup>,
+  `MAX` of the key of an empty table, `GROUP_CONCAT` of empty texts, and a running total in descending order.
+
+As in MySQL, and unlike Dolt, dropping a column leaves the rest of each index that has it, and a `CHAR` is stored
+without trailing spaces.
+
+### Comparing with MySQL again
+
+The SQL tests replay the recorded answers of Dolt and of MySQL 9.6. They also run go-mysql-server's own suite, and
+`internal/sql/enginetest/skips_test.go` lists what is left out of it, and why. To compare with MySQL again, start one
+whose time zone tables are loaded. The tests replace its database `db`.
+
+```sh
+export GOFLAGS=-tags=gms_pure_go
+go test ./internal/sql/...                         # the suite and the recorded answers
+go test ./internal/sql/enginetest -seeds 500       # more generated tables, beside Dolt if it is on PATH
+go test ./internal/sql/enginetest -run MySQL -seeds 500 -mysql 127.0.0.1:3306    # groups and windows
+go test ./internal/sql/enginetest -run '^$' -bench BesideDolt -primary 127.0.0.1:3306
+
+export RELAYCHAIN_TEST_MYSQL=127.0.0.1:3306
+go test ./internal/sql/enginetest -run Scalars -seeds 100                        # functions and ALTER
+go test ./internal/sql/compat -run DatesAndJSONAgainstMySQL -date-seeds 1000     # dates and JSON
+go test ./internal/sql/table -run ForeignKey                                     # records the answers again
+```

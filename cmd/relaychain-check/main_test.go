@@ -12,9 +12,11 @@ import (
 )
 
 func TestTheBenchmarksExamplesParse(t *testing.T) {
-	page, err := os.ReadFile("../../docs/performance.md")
+	page, err := os.ReadFile("../../docs/benchmark.md")
 	require.NoError(t, err)
-	text := strings.ReplaceAll(string(page)+new(benchCommand).Help(), "\\\n", " ")
+	details, err := os.ReadFile("../../journal/the-benchmark-in-full.md")
+	require.NoError(t, err)
+	text := strings.ReplaceAll(string(page)+string(details)+new(benchCommand).Help(), "\\\n", " ")
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.Mkdir("test", 0o750))
 	for _, named := range []string{"cluster.json", "test/in-cgroup"} { // the parser looks for them

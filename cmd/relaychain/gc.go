@@ -12,12 +12,14 @@ import (
 type gcCmd struct {
 	remote
 	DryRun bool `short:"n" help:"Say what would go, and remove nothing."`
-	Full   bool `help:"Read all data, not only what changed lately."`
+	Full   bool `help:"Read all data, and write every file again that has any deleted bytes."`
 }
 
 func (*gcCmd) Help() string {
 	return `Every node does this by itself each gc_interval, and goes on serving meanwhile. Nothing above the cluster's
 floor is pruned; "relaychain status" says what holds the floor.
+
+Exit code: 2 if --full has left files that may have deleted data, for lack of room or because they are in use.
 
 Example:
 
@@ -31,5 +33,9 @@ func (c *gcCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	if err != nil {
 		return err
 	}
-	return report(c.output, collected, func(w io.Writer) { console.Collected(w, collected) })
+	err = report(c.output, collected, func(w io.Writer) { console.Collected(w, collected) })
+	if err == nil && collected.FilesWithoutRoom+collected.FilesInUse > 0 {
+		return errUnhealthy
+	}
+	return err
 }

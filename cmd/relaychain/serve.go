@@ -31,9 +31,10 @@ type serveCmd struct {
 }
 
 func (*serveCmd) Help() string {
-	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to
-the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM gives
-load balancers notice and drains the node, and SIGINT only drains it.
+	return `Nodes may start in any order. One with an empty data directory copies the data from the others; if all
+primaries of a new cluster are empty, they wait for bootstrap. Changes to the configuration, the users file and the
+certificates are taken up within about a second, or on SIGHUP. SIGTERM gives load balancers notice and drains the node,
+and SIGINT only drains it.
 
 A backup is served on 127.0.0.1:3306, to its own users and to root. Other accounts of the machine cannot log in without
 a password. With --config, the host, the port, the users file and the certificate are that node's.
@@ -61,6 +62,8 @@ const (
 	maxQueuedLines = 1 << 20
 	// lastLinesPatience is how long a node that ends waits for the reader of its standard error.
 	lastLinesPatience = time.Second
+	// The heap's profile takes a stack once in heapSampleBytes. Go's default would take three or four for each changeset.
+	heapSampleBytes = 4 << 20
 )
 
 // Run writes to standard error only through a queue, so that no reader of that can stop the node or keep it from ending.
@@ -84,6 +87,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 
 func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.LevelVar, stderr *linequeue.Queue) error {
 	parallel.UseCrew()
+	runtime.MemProfileRate = heapSampleBytes
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
 	interrupted, release := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
@@ -105,7 +109,7 @@ func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.L
 		return err
 	}
 	if n.Config().Role == status.Primary {
-		memory.UseHugePages(ctx)
+		memory.PrepareGrowth(ctx)
 	}
 	return atomicfile.KeepOwnerOfAll(n.Config().Data, func() error { return n.Run(ctx) })
 }

@@ -269,7 +269,7 @@ func (c *userImportCmd) Run(ctx context.Context, client voterClient) error {
 		switch _, err := client.EditAccess(ctx, edit); {
 		case err == nil:
 			added = append(added, name)
-		case strings.Contains(err.Error(), access.ErrEnded.Error()): // it came as text
+		case errors.Is(err, access.ErrEnded):
 			ended = append(ended, name)
 		default:
 			return err

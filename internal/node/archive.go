@@ -59,7 +59,7 @@ func (i *instance) describeArchive() *status.Archive {
 	}
 	view := i.store.View()
 	defer view.Release()
-	archive := &status.Archive{After: view.OldestEvent(), Since: view.PrunedUntil(), Unbroken: new(i.store.OldestEntry())}
+	archive := &status.Archive{After: view.OldestEvent(), Since: view.PrunedUntil(), Unbroken: i.store.OldestEntry()}
 	for _, jump := range view.Jumps() {
 		if to := min(jump.Last, i.store.Oldest()); to > jump.After { // the rest was filled in
 			archive.Skipped = append(archive.Skipped, status.Skip{From: jump.After, To: to})
@@ -71,9 +71,4 @@ func (i *instance) describeArchive() *status.Archive {
 	slices.SortStableFunc(archive.Skipped, func(a, b status.Skip) int { return cmp.Compare(a.To, b.To) })
 	archive.Skipped = archive.Skipped[max(0, len(archive.Skipped)-status.MaxSkipped):]
 	return archive
-}
-
-// unbrokenAfter is the position after which an archive has every entry.
-func unbrokenAfter(archive status.Member) reflog.Position {
-	return *cmp.Or(archive.Archive.Unbroken, &archive.Oldest)
 }

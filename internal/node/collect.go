@@ -65,12 +65,32 @@ func (i *instance) collectRegularly(ctx context.Context) {
 }
 
 // collect serves `relaychain gc`. A full pass runs at full speed, since the operator is waiting for the space.
-// It also takes the boxes off the disk, since those may have copies of deleted rows.
 func (i *instance) collect(ctx context.Context, request httpapi.CollectRequest) (store.Collected, error) {
+	options := store.CollectOptions{Full: request.Full, DryRun: request.DryRun, Hurry: request.Full}
 	if request.Full && !request.DryRun {
-		i.sql.BoxFile().Empty()
+		return i.erase(ctx, options)
 	}
-	return i.runPass(ctx, store.CollectOptions{Full: request.Full, DryRun: request.DryRun, Hurry: request.Full})
+	return i.runPass(ctx, options)
+}
+
+// erase is a full pass that takes deleted data out of all the node's files. What only saves time goes whole.
+func (i *instance) erase(ctx context.Context, options store.CollectOptions) (collected store.Collected, err error) {
+	i.sql.BoxFile().Empty()
+	if exchange := i.exchange.Load(); exchange != nil {
+		exchange.MakeRoom()
+	}
+	options.Erase = true
+	pass := func() (err error) {
+		collected, err = i.runPass(ctx, options)
+		return err
+	}
+	if i.group != nil {
+		i.mirrors.RemoveAbandonedDownloads(0)
+		err = i.group.EraseRaftLog(ctx, pass)
+	} else if err = pass(); err == nil {
+		i.cache.Clear()
+	}
+	return collected, err
 }
 
 func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (store.Collected, error) {

@@ -41,10 +41,9 @@ func (i *instance) assembleReplicator(ctx context.Context, cfg config.Node, list
 	self := status.Self{
 		Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP(),
 	}
-	var cache *diskcache.Cache
 	dir := filepath.Join(cfg.Data, cacheName)
 	if cfg.Role != status.Primary {
-		cache = diskcache.New(dir, cfg.DiskCache.Bytes)
+		i.cache = diskcache.New(dir, cfg.DiskCache.Bytes)
 	} else if err := os.RemoveAll(dir); err != nil {
 		i.logger.Warn("cannot remove the cache that this node had as a follower", "error", err)
 	}
@@ -53,7 +52,7 @@ func (i *instance) assembleReplicator(ctx context.Context, cfg config.Node, list
 		siblingAddress = cfg.Peer()
 	}
 	exchange := transfer.New(transfer.Options{
-		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache,
+		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: i.cache,
 		SiblingAddress: siblingAddress,
 	})
 	i.exchange.Store(exchange)
@@ -61,14 +60,14 @@ func (i *instance) assembleReplicator(ctx context.Context, cfg config.Node, list
 		i.exchange.Store(nil)
 		i.voter.Store(nil)
 		exchange.Close()
-		cache.Close()
+		i.cache.Close()
 		return nil
 	})
 	var err error
 	if cfg.Role == status.Primary {
 		err = i.assembleVoter(ctx, cfg, self, exchange)
 	} else {
-		err = i.assembleFollower(cfg, self, exchange, cache)
+		err = i.assembleFollower(cfg, self, exchange)
 	}
 	if err != nil {
 		return err
@@ -108,7 +107,7 @@ func (i *instance) assembleVoter(ctx context.Context, cfg config.Node, self stat
 }
 
 func (i *instance) assembleFollower(
-	cfg config.Node, self status.Self, exchange *transfer.Exchange, cache *diskcache.Cache,
+	cfg config.Node, self status.Self, exchange *transfer.Exchange,
 ) error {
 	place, err := follower.PlaceOf(cfg.Data)
 	if err != nil {
@@ -120,7 +119,7 @@ func (i *instance) assembleFollower(
 	}
 	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg, false), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Cache: cache, Format: serial.Format{}, Place: place, DirBirth: disk.Birth(cfg.Data), Fallbacks: fallbacks,
+		Cache: i.cache, Format: serial.Format{}, Place: place, DirBirth: disk.Birth(cfg.Data), Fallbacks: fallbacks,
 		Dir: cfg.Data, DamagedDir: filepath.Join(cfg.Data, keptName), Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower
@@ -154,7 +153,7 @@ func (i *instance) assembleFollower(
 			i.leeway.want(stalenessLimit(&cfg.Live))
 		}
 		i.waiver.want(wantsWaiver(&cfg)) // which passes all settings on
-		cache.SetLimit(cfg.DiskCache.Bytes)
+		i.cache.SetLimit(cfg.DiskCache.Bytes)
 		keeps, err := refname.Select(cfg.Keep)
 		if err != nil {
 			return err

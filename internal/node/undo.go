@@ -51,12 +51,12 @@ func (i *instance) archives(ctx context.Context) ([]status.Member, error) {
 		return nil, err
 	}
 	archives := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(m status.Member) bool { return m.Archive == nil })
-	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(unbrokenAfter(a), unbrokenAfter(b)) })
+	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(a.Archive.Unbroken, b.Archive.Unbroken) })
 	return archives, nil
 }
 
 func (i *instance) reach(archive status.Member) undo.Archive {
-	return i.exchange.Load().Archive(archive.Peer, unbrokenAfter(archive))
+	return i.exchange.Load().Archive(archive.Peer, archive.Archive.Unbroken)
 }
 
 func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, failure error) (undo.Plan, error) {

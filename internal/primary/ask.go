@@ -230,8 +230,8 @@ func (g sequencer) AskLeader(
 			} else if r.kind != kindKept {
 				return repo.Answer{Body: r.body, End: func() {}, Lost: a.life.Done()}, nil
 			}
-			// A voter that no longer keeps up may have a stuck disk, and a stuck writer with it, while its pings go on.
-			kept, giveBack := g.seat.endingWhen(a.life, askPing, func(s standing) bool { return !s.current })
+			// A voter's writer may be stuck with its disk, while its pings go on.
+			kept, giveBack := g.seat.endingWhen(a.life, askPing, func(s standing) bool { return !s.current || s.DiskHangs })
 			a.keep(kept)
 			context.AfterFunc(kept, end)
 			return repo.Answer{Body: r.body, End: giveBack, Lost: kept.Done()}, nil

@@ -21,6 +21,19 @@ const (
 	tidyInterval  = 100 * time.Millisecond
 )
 
+// runWrites is the one task that appends to the log.
+func (rl *raftLog) runWrites(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case record := <-rl.writes:
+			rl.writeLog(ctx, record)
+		case e := <-rl.erasures:
+			e.done <- rl.log.Erase(min(e.upTo, rl.erasable()))
+		case <-ctx.Done():
+		}
+	}
+}
+
 // writeLog keeps trying while the disk fails. The core then lets the others go on without it.
 func (rl *raftLog) writeLog(ctx context.Context, record consensus.Record) {
 	if rl.seat.retryOnDisk(ctx, troubleLog, func() error { return rl.appendRecord(ctx, record) }) {

@@ -227,6 +227,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	g.milestones = &milestoneKeeper{surroundings: around, machine: g.machine, seat: g.seat, places: opts.Milestones}
 	g.raftLog = &raftLog{
 		surroundings: around, machine: g.machine, seat: g.seat, links: g.links, writes: make(chan consensus.Record, 1),
+		erasures: make(chan erasure),
 	}
 	g.history = &history{surroundings: around, rooms: g.rooms, seat: g.seat, links: g.links}
 	g.routing = &routing{surroundings: around, seat: g.seat, history: g.history, announcers: map[uint64]int{}}
@@ -263,7 +264,7 @@ func (g *Group) Run(ctx context.Context) error {
 		g.keepTime, g.keepCurrent, g.leadership.keepFloor, g.leadership.keepDecisions, g.raftLog.tidyLog, g.history.backfill, g.watchRoom,
 		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun, g.applier.releaseTail, g.leadership.watchLag,
 		g.watchOwnDelay,
-		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
+		g.raftLog.runWrites, handleEach(g.applier.jobs, g.applier.runJob),
 		handleEach(g.leadership.reports, g.leadership.observe),
 		handleEach(g.leadership.joins.waiting, g.leadership.joins.order),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),

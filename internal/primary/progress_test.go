@@ -15,29 +15,68 @@ import (
 )
 
 func TestAVoterThatCannotWriteGivesBackWhatTheLeaderKeepsForIt(t *testing.T) {
+	checkGivesBack(t, func(holder *node) func() {
+		holder.full.Store(true)
+		return func() { holder.full.Store(false) }
+	})
+}
+
+// It still applies what the others have saved.
+func TestAVoterWhoseDiskHangsGivesBackWhatTheLeaderKeepsForIt(t *testing.T) {
+	checkGivesBack(t, func(holder *node) func() { return holder.rig.stall(holder) })
+}
+
+// Or else a long statement on a busy branch would lose its turn in every run.
+func TestAVoterWhoseDiskIsOnlySlowKeepsItsTurnUntilThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 3, nil)
-		released := make(chan struct{}, 1)
-		for _, n := range r.nodes {
-			sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) {
-				return nil, func() { parallel.Wake(released) }
-			})
+		leader, holder, _, _ := r.lend()
+		write := func(lasting time.Duration) {
+			resume := r.stall(holder)
+			require.NoError(t, sequencer{leader.Group}.Fence(t.Context()))
+			time.Sleep(lasting)
+			resume()
+			time.Sleep(time.Second)
 		}
-		var leader, holder *node
-		var answer repo.Answer
-		r.await("the leader to keep something", func() bool {
-			var others []*node
-			var err error
-			leader, others = r.roles()
-			holder = others[0]
-			answer, err = sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
-			return err == nil
-		})
-		holder.full.Store(true)
-		defer holder.full.Store(false)
+		write(8 * time.Second)
+		answer, err := sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
+		require.NoError(t, err)
+		for _, seconds := range []int{3, 9, 6} {
+			write(time.Duration(seconds) * time.Second)
+			require.False(t, parallel.IsClosed(answer.Lost))
+		}
+		write(11 * time.Second)
+		require.True(t, parallel.IsClosed(answer.Lost))
+	})
+}
+
+func checkGivesBack(t *testing.T, strike func(holder *node) (mend func())) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		leader, holder, answer, released := r.lend()
+		defer strike(holder)()
 		require.NoError(t, sequencer{leader.Group}.Fence(t.Context()))
 		r.await("the holder to give it back", func() bool { return len(released) > 0 && parallel.IsClosed(answer.Lost) })
 	})
+}
+
+// lend has the leader keep something for another voter. released gets a value once the leader has that back.
+func (r *rig) lend() (leader, holder *node, answer repo.Answer, released chan struct{}) {
+	released = make(chan struct{}, 1)
+	for _, n := range r.nodes {
+		sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) {
+			return nil, func() { parallel.Wake(released) }
+		})
+	}
+	r.await("the leader to keep something", func() bool {
+		var others []*node
+		var err error
+		leader, others = r.roles()
+		holder = others[0]
+		answer, err = sequencer{holder.Group}.AskLeader(r.Context(), repo.Question{}, nil)
+		return err == nil
+	})
+	return leader, holder, answer, released
 }
 
 // orphan leaves a commit on one voter alone, as a write that was interrupted does.

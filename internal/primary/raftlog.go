@@ -20,6 +20,8 @@ type raftLog struct {
 	log *wal.Log
 	// The core hands out one record at a time, so sending never blocks.
 	writes chan consensus.Record
+	// erasures are for the task that takes writes.
+	erasures chan erasure
 	// spooling counts the voters that are taking a snapshot from this one.
 	spooling atomic.Int32
 }

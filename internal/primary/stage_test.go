@@ -5,9 +5,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -36,6 +38,31 @@ func TestChunksThatFitInARecordAreNotPackedForEachRoundOfCatchingUp(t *testing.T
 		require.Zero(t, cache.asked.Load())
 		_, err := leader.Submit(t.Context(), move, stage)
 		require.NoError(t, err)
+	})
+}
+
+func TestNoCommitWaitsForTheLeadersDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stall = time.Second // which is too short for the leader to give way
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		r.agree(others[0].create("first", small))
+		timeToCreate := func(name string, shape chunktest.Shape) time.Duration {
+			began := time.Now()
+			time.AfterFunc(stall, r.stall(leader))
+			made := others[0].create(name, shape)
+			took := time.Since(began)
+			time.Sleep(2 * stall)
+			r.agree(made)
+			return took
+		}
+		require.Less(t, timeToCreate("small", small), stall/2)
+		took := timeToCreate("big", chunktest.Shape{Depth: 2, Fanout: 20, LeafSize: 4000})
+		require.Less(t, took, 2*stall)
+		knownbug.Open(t, "big-commit-waits-for-leaders-disk", "waited for the disk", func(t require.TestingT) {
+			require.Less(t, took, stall/2, "it waited for the disk")
+		})
 	})
 }
 

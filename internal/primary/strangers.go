@@ -13,8 +13,7 @@ import (
 )
 
 // A replica that joins by a token takes over the primary's limit on staleness, the usual one. A promoted node must wait that
-// out, whatever its own is. So the log has it, in nanoseconds, at the end of the name of a ref of reflog.ClusterDatabase. It is
-// not among the decisions, since an earlier release refuses a kind of those that it does not know.
+// out, whatever its own is. So the log has it, in nanoseconds, at the end of the name of a ref of reflog.ClusterDatabase.
 const usualLimitPrefix = reflog.PropertyPrefix + "staleness-"
 
 // recordedLimit is zero if the log has none. ends are the updates that take it out.

@@ -181,10 +181,11 @@ func (s *Store) copyEntries(view *View, after, last reflog.Position) (segment.Se
 		}
 		entries = append(entries, item.Entry)
 	}
-	copied, err := s.writeSegment(func(w *segment.Writer) {
+	copied, err := s.writeSegment(func(w *segment.Writer) error {
 		for _, entry := range entries {
 			w.AppendStep(entry.Position, segment.Step{Entry: entry})
 		}
+		return nil
 	})
 	copied.After, copied.Last = after, last
 	return copied, err

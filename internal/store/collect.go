@@ -24,6 +24,9 @@ type CollectOptions struct {
 	// those old runs that are estimated to hold much garbage.
 	Full   bool
 	DryRun bool
+	// Erase, with Full, leaves no garbage in any file. That may copy the whole store, and ends its sharing of files with
+	// seeds, so it is for an operator to ask for.
+	Erase bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
 	Hurry bool
 	// withoutFootholds, in a dry run, has the refs whose footholds are not marked. Unless it is nil, the disk counts as short of room.
@@ -43,6 +46,10 @@ type Collected struct {
 	// BytesFreed is the size of the removed chunks. The disk gets it back when much of their pack is garbage.
 	BytesFreed int64         `json:"bytes_freed"`
 	Duration   time.Duration `json:"duration_ns"`
+	// These count the files in which an erasure may have left garbage: those that the disk had no room to write again,
+	// and those that go once a query or a transfer has ended.
+	FilesWithoutRoom int `json:"files_without_room"`
+	FilesInUse       int `json:"files_in_use"`
 }
 
 // collector decides when a pass is worth running, and over which runs. It runs one pass at a time.
@@ -81,7 +88,11 @@ func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, er
 		return Collected{}, err
 	}
 	defer c.turn.Release(1)
-	result, err := c.collect(ctx, opts)
+	collect := c.collect
+	if opts.Erase && !opts.DryRun {
+		collect = c.erase
+	}
+	result, err := collect(ctx, opts)
 	result.Duration = time.Since(started)
 	c.noCopyPasses++
 	if !errors.Is(err, ErrNoCopy) {
@@ -146,8 +157,14 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	}
 	p := &pass{store: s, result: &result, pacer: pacer, opts: opts}
 	p.firstOf = func(saved *catalog) int { return c.dueTail(saved).first }
+	if opts.Erase {
+		p.erasure = newErasure(&s.space)
+	}
 	started := time.Now()
 	err := p.run(ctx)
+	if opts.Erase {
+		result.FilesWithoutRoom = len(p.erasure.left)
+	}
 	if !opts.DryRun && !opts.Full && 4*result.BytesFreed < tail.dead {
 		c.falseAlarm = falseAlarm{bytes: tail.bytes, until: time.Now().Add(restPerFalseAlarm * time.Since(started))}
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -87,35 +85,6 @@ func TestPackIsRewrittenOnlyWhenAQuarterIsGarbage(t *testing.T) {
 	require.Equal(t, whole.File, packAfterDropping("0").File)
 	require.Less(t, packAfterDropping("1").Size, whole.Size*2/3)
 	f.requireSound()
-}
-
-func TestAFullPassErasesWhatWasDeleted(t *testing.T) {
-	opts := testOptions(nil)
-	opts.Dir = t.TempDir()
-	f := newFixture(t, opts, defaultLimits())
-	text := []byte("Zq7-safe-house-Xk4") // which is too short to be compressed
-	draft := chunktest.New(text)
-	f.push("main", f.origin.Tree(smallTree))
-	f.push("draft", chunktest.Commit{Root: draft.Addr, Chunks: []chunk.Chunk{draft}})
-	f.mustCollect(CollectOptions{Full: true})
-	f.drop("draft")
-	f.mustCollect(CollectOptions{Floor: 99, Full: true})
-	require.False(t, f.has(draft.Addr))
-
-	var holders []string
-	require.NoError(t, filepath.WalkDir(opts.Dir, func(path string, entry os.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		content, err := os.ReadFile(path)
-		if bytes.Contains(content, text) {
-			holders = append(holders, entry.Name())
-		}
-		return err
-	}))
-	knownbug.Open(t, "full-collection-keeps-deleted-text", "still has the text", func(t require.TestingT) {
-		require.Empty(t, holders, "a file still has the text")
-	})
 }
 
 func TestSeedSharesFilesAndKeepsSharingThem(t *testing.T) {

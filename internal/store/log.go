@@ -164,7 +164,7 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 	if err := s.checkLeadsToOldest(records); err != nil {
 		return err
 	}
-	earlier, err := s.writeSegment(func(w *segment.Writer) {
+	earlier, err := s.writeSegment(func(w *segment.Writer) error {
 		for _, r := range records {
 			logged := segment.Step{Entry: r.Entry}
 			if s.opts.KeepHistory {
@@ -172,6 +172,7 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 			}
 			w.AppendStep(r.Entry.Position, logged)
 		}
+		return nil
 	})
 	if err != nil {
 		return err
@@ -207,13 +208,15 @@ func (s *Store) checkLeadsToOldest(records []Record) error {
 }
 
 // writeSegment makes a durable segment, whose file the caller holds and whose positions it must set.
-func (s *Store) writeSegment(fill func(*segment.Writer)) (segment.Segment, error) {
+func (s *Store) writeSegment(fill func(*segment.Writer) error) (segment.Segment, error) {
 	w, err := segment.Create(s.dir)
 	if err != nil {
 		return segment.Segment{}, err
 	}
-	fill(w)
-	if err := w.Sync(); err != nil {
+	if err = fill(w); err == nil {
+		err = w.Sync()
+	}
+	if err != nil {
 		w.Release()
 		return segment.Segment{}, err
 	}

@@ -41,6 +41,8 @@ type pass struct {
 	// rebasingBytes is the room that heirs need, and sparedTrees says that garbage stays for want of more.
 	rebasingBytes int64
 	sparedTrees   bool
+	// erasure is nil unless the pass is part of one.
+	erasure *erasure
 }
 
 // paced slows a sequence that reads the pass's view to the pace of the pass.

@@ -71,6 +71,8 @@ type model struct {
 	showsFirst bool
 	// keptScripts counts the entries that came with their leaves named.
 	keptScripts int
+	// erases makes every pass that runs whole an erasure.
+	erases bool
 
 	// intercepting is held for each operation, as an admission writes two files at once.
 	intercepting sync.Mutex
@@ -312,6 +314,7 @@ func (m *model) collectAtRandom() {
 	floor := reflog.Position(max(0, head-m.random.IntN(12)))
 	opts := CollectOptions{Floor: floor, Full: m.random.IntN(4) == 0, DryRun: m.random.IntN(10) == 0}
 	if m.random.IntN(2) == 0 {
+		opts.Full, opts.Erase = opts.Full || m.erases, m.erases
 		_, err := m.Collect(ctx, opts)
 		m.tolerate(err)
 		return
@@ -465,7 +468,7 @@ func (m *model) finish() {
 		requireShows(m.t, view, m.origin)
 		view.Release()
 	}
-	m.mustCollect(CollectOptions{Floor: m.Head().Position, Full: true})
+	m.mustCollect(CollectOptions{Floor: m.Head().Position, Full: true, Erase: m.erases})
 	m.leases = nil
 	m.reopen()
 	m.check()

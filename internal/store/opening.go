@@ -71,7 +71,7 @@ func (o *opening) get(addr chunk.Addr) ([]byte, patch.Script) {
 	if o.bundle != nil {
 		if opened, err := o.patch(); err == nil {
 			data, script := opened.Get(addr)
-			if opened.Demands() > fewDemands {
+			if opened.Demanded() > fewDemanded {
 				o.hurry()
 			}
 			return data, script

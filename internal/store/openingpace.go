@@ -15,8 +15,8 @@ import (
 // and meets its first readers, on cores that are idle.
 const (
 	headStart = 20 * time.Millisecond
-	// Readers who make over fewDemands have more to read than a row or two.
-	fewDemands = 4
+	// Readers who make over fewDemanded chunks have more to read than a few rows.
+	fewDemanded = 96
 	// maxOpeningCores make a thousand scattered rows in about as long as a query takes to read them.
 	maxOpeningCores = 12
 	// bytesPerCore take about a millisecond to make. A smaller opening is made at once.

@@ -37,6 +37,9 @@ func (p *pass) planRebasing(ctx context.Context) error {
 		if !loses {
 			continue
 		}
+		if p.erasure != nil {
+			p.erasure.rebased[entry.Pack] = true
+		}
 		dead := bases[0]
 		base, outcome, err := planned.Mark(dead)
 		cost := int64(base.Length)
@@ -87,6 +90,9 @@ func (p *pass) spare(ctx context.Context, dead []chunk.Addr) error {
 		entry, _, err := index.Find(p.runs, nil, dead[i], index.Checked)
 		if err := cmp.Or(p.store.noteDamage(err), p.mark(ctx, nobody, dead[i])); err != nil {
 			return err
+		}
+		if p.erasure != nil {
+			p.erasure.left[entry.Pack] = true
 		}
 		further, _ := p.lostBases(entry)
 		dead = append(dead, further...)

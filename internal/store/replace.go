@@ -136,7 +136,10 @@ func (s *Store) pastAfterResync(
 
 func (s *Store) writeJump(event reflog.Event, isDated bool, made *heldFiles) (segment.Segment, error) {
 	event.Resync = true
-	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
+	jump, err := s.writeSegment(func(w *segment.Writer) error {
+		w.AppendResync(event)
+		return nil
+	})
 	if err == nil {
 		made.add(jump.File)
 	}

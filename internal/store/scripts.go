@@ -38,6 +38,8 @@ type leafMaker struct {
 	scriptsLeft int
 	// depth counts the deltas on top of the leaf, so that a circle through scripts and deltas ends too.
 	depth int
+	// memo may be nil.
+	memo *sourceMemo
 }
 
 func newLeafMaker(v *View) *leafMaker { return &leafMaker{view: v, scriptsLeft: mostScripts} }
@@ -81,6 +83,19 @@ func damagedLeaf(addr chunk.Addr, cause error) error {
 // source does not hash what it makes, since the hash of the leaf covers all that is taken from that. It sees the chunks
 // that a pass hides. Such a chunk may have come again as a script on its own later version, so it asks the packs first.
 func (m *leafMaker) source(addr chunk.Addr, buf []byte) ([]byte, error) {
+	if m.memo == nil {
+		return m.readSource(addr, buf)
+	} else if data := m.memo.get(addr); data != nil {
+		return append(buf[:0], data...), nil
+	}
+	data, err := m.readSource(addr, buf)
+	if err == nil {
+		m.memo.keep(addr, data)
+	}
+	return data, err
+}
+
+func (m *leafMaker) readSource(addr chunk.Addr, buf []byte) ([]byte, error) {
 	v := m.view
 	waiting, isWaiting := v.state.unflushed.Get(addr)
 	if isWaiting && waiting.cost == 0 {
@@ -154,15 +169,33 @@ func boundChains(s *Store, made patch.Result) (chunks []chunk.Chunk, scripts []f
 		}
 	}
 	chunks = append(slices.Clip(made.Chunks), make([]chunk.Chunk, len(costly))...)
-	const worthACore = 16
-	return chunks, scripts, parallel.InShares(len(costly), worthACore, func(first, end int) (err error) {
-		for i := first; i < end && err == nil; i++ {
-			c := &chunks[len(made.Chunks)+i]
-			c.Addr = costly[i].Addr
-			c.Data, err = newLeafMaker(view).make(costly[i], nil)
-		}
-		return err
+	return chunks, scripts, parallel.EachInBulk((len(costly)+leavesTogether-1)/leavesTogether, func(group int) error {
+		first, end := group*leavesTogether, min((group+1)*leavesTogether, len(costly))
+		return makeLeaves(view, costly[first:end], chunks[len(made.Chunks)+first:][:end-first])
 	})
+}
+
+// leavesTogether fill the lanes of the hash, and are worth a core.
+const leavesTogether = 32
+
+// makeLeaves sets made[i] to the chunk of leaves[i], and fails unless all have the right hashes.
+func makeLeaves(view *View, leaves []patch.Leaf, made []chunk.Chunk) (err error) {
+	memo := newSourceMemo()
+	defer sourceMemos.Put(memo)
+	for i, leaf := range leaves {
+		maker := newLeafMaker(view)
+		maker.memo = memo
+		if made[i].Data, err = maker.run(leaf, nil); err != nil {
+			return err
+		}
+	}
+	view.store.opts.Format.HashAll(made)
+	for i, leaf := range leaves {
+		if made[i].Addr != leaf.Addr {
+			return damagedLeaf(leaf.Addr, fmt.Errorf("it hashes to %s", made[i].Addr))
+		}
+	}
+	return nil
 }
 
 // costOf is over pack.MaxCost for a script with a source that is not found.

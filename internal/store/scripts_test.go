@@ -365,6 +365,35 @@ func TestAScriptWithoutItsSourceIsNotStored(t *testing.T) {
 	requireMissing(t, err, leaf.Script.AppendSources(nil)...)
 }
 
+func TestLeavesThatAreMadeTogetherAreEachChecked(t *testing.T) {
+	s := newScripted(t, testOptions(vfs.NewMem()))
+	for range pack.MaxCost {
+		s.scatterAndSync()
+	}
+	// Sibling commits edit the same leaves, so their chains meet. They have more sources than a memo holds.
+	var leaves []patch.Leaf
+	for range 3 {
+		sibling, err := bundle.UnpackButLeaves(t.Context(), s.opts.Format, s.origin, s.origin.namedBundle(t, s.root, s.origin.Scatter(s.root).Root))
+		require.NoError(t, err)
+		leaves = append(leaves, sibling.Leaves...)
+	}
+	slices.SortStableFunc(leaves, func(a, b patch.Leaf) int { return bytes.Compare(a.Script, b.Script) })
+	require.Greater(t, len(leaves), leavesTogether)
+	made, scripts, err := boundChains(s.Store, patch.Result{Leaves: leaves})
+	require.NoError(t, err)
+	require.Empty(t, scripts)
+	for i, leaf := range leaves {
+		require.Equal(t, leaf.Addr, made[i].Addr)
+		require.Equal(t, s.origin.closure(t, leaf.Addr)[0].Data, made[i].Data)
+	}
+	for i := range leaves {
+		leaves[i].Addr[0] ^= 1
+		_, _, err = boundChains(s.Store, patch.Result{Leaves: leaves})
+		require.ErrorIs(t, err, ErrCorrupt)
+		leaves[i].Addr[0] ^= 1
+	}
+}
+
 func TestSalvageFindsScripts(t *testing.T) {
 	opts := testOptions(nil)
 	opts.Dir = t.TempDir()

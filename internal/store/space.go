@@ -116,14 +116,19 @@ func (s *Store) Room() Room {
 // frees nothing on an archive, and on a replica only the log itself. The bytes of a cache on the same disk count as
 // free.
 func (s *Store) IsTight(cached int64) bool {
-	const enough = 1 << 30
 	spare, _ := s.space.spare()
 	spare += cached
-	_, total := s.space.onDisk()
-	if s.IsArchive() || spare >= min(total/4, max(enough, s.Stats().DiskBytes/8)) {
+	if s.IsArchive() || spare >= s.space.tightBelow() {
 		return false
 	}
 	return s.opts.KeepHistory || s.state.Load().saved.logBytes() > spare
+}
+
+// tightBelow is the spare room below which the disk counts as filling.
+func (sp *space) tightBelow() int64 {
+	const enough = 1 << 30
+	_, total := sp.onDisk()
+	return min(total/4, max(enough, sp.store.Stats().DiskBytes/8))
 }
 
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.

@@ -139,10 +139,17 @@ func (sv *survivors) choosePacks() {
 		// The runs of a full pass name all that lives in a sealed pack, whatever the catalog has counted.
 		sv.gain[id] += total.named - p.Live
 		p.Live = total.live - sv.shrunk.saved[id]
-		if p.isWasteful() || sv.pass.result.Full && p.isCutShort() {
+		erasure := sv.pass.erasure
+		switch {
+		case p.isWasteful() || sv.pass.result.Full && p.isCutShort():
 			sv.moving[id] = sv.takeRoom(p.Live)
-		} else if len(users[id]) == 1 {
+		case erasure != nil && erasure.wants(p):
+			sv.moving[id] = erasure.takeRoom(p.Live) && sv.takeRoom(p.Live)
+		case len(users[id]) == 1:
 			sv.joinable[users[id][0]] = append(sv.joinable[users[id][0]], p)
+		}
+		if moves, should := sv.moving[id]; erasure != nil && should && !moves && total.live > 0 {
+			erasure.left[id] = true
 		}
 	}
 }

@@ -763,6 +763,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A replica with a fresh proof refuses a read while it joins again](superseded-node-refuses-a-read.md) |
 | 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
 | 3 | fixed | [A cut-off replica that does not keep main refuses a connection to the plain database](use-needs-main.md) |
+| 3 | fixed | [A relay that is short of CPU sends a replica 50 kB in each of its turns](starved-sender-loses-credit.md) |
 
 ## 11. Operating, and the tests themselves
 
@@ -1073,6 +1074,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [One stalled disk stops the group, if another voter is taking a snapshot from it](snapshot-from-stalled-leader-stops-group.md) |
 | 2 | fixed | [What was written during a voter's snapshot fills its disk, and it stays stuck](spool-fills-voter-for-good.md) |
 | 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
+| 2 | fixed, and never released | [After a squash, edits follow a table that only looks renamed](squash-passes-new-table-off-as-renamed.md) |
 | 2 | fixed | [A dump at a stale node is empty, and ends with success](stale-node-dumps-nothing.md) |
 | 2 | fixed | [`restore` waits for ever for a bucket that stalls](stalled-bucket-hangs-restore.md) |
 | 2 | fixed | [When the leader's disk and another stall, every node refuses all reads](stalled-leader-gives-up-all-reads.md) |
@@ -1290,6 +1292,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A promotion drops a source of the log after 5 s, and goes on without a word](promotion-drops-silent-source.md) |
 | 1 | fixed | [A promotion takes a failed fetch for a commit that nobody has](promotion-takes-silence-for-absence.md) |
 | 1 | fixed | [While no relay answers, a promotion gives up a deleted branch that a running replica has](promotion-without-relays-skips-replicas.md) |
+| 1 | fixed | [A publication without `--tables` shows every table to a partner who is granted it afterwards](publication-leaks-by-a-later-grant.md) |
 | 1 | fixed | [A first publication without `--tables` shows every table to those whose grant has a pattern](publication-leaks-through-a-pattern.md) |
 | 1 | fixed | [A resumed `restore` trusts bytes whose sync failed](resumed-restore-trusts-failed-sync.md) |
 | 1 | fixed | [After the revert of a rebuild that renames a column, a merged new row loses its value](reverted-rebuild-loses-renamed-column.md) |
@@ -1325,10 +1328,18 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A follower refuses rows that keep a check in their writer's time zone](follower-refuses-rows-of-another-zone.md) |
 | 3 | fixed | [A follower's write is "interrupted" when its voter falls out of touch](followers-write-interrupted-by-its-voter.md) |
 | 3 | fixed | [A follower's write is refused for one voter's trouble](followers-write-is-refused-for-one-voters-trouble.md) |
-| 3 | open | [A full collection keeps the bytes of deleted data](full-collection-keeps-deleted-text.md) |
+| 3 | fixed | [A full collection keeps the bytes of deleted data](full-collection-keeps-deleted-text.md) |
+| 3 | fixed | [The first `gc --full` can leave a deleted big commit](erasure-races-a-shipments-lease.md) |
+| 3 | fixed | [A voter with a slow disk leaves the leader's probe unanswered](slow-disk-leaves-a-probe-unanswered.md) |
+| 3 | fixed | [A branch at a hash is refused while a follower fills in its log](branch-at-a-hash-is-refused-while-the-log-fills.md) |
+| 3 | open | [A commit too big for the Raft log waits for the leader's disk](big-commit-waits-for-leaders-disk.md) |
+| 3 | open | [A primary whose disk reads slowly holds up its own clients](slow-reads-hold-a-primarys-clients.md) |
+| 3 | open | [Primaries that are catching up tell a read that its chunks are gone](lagging-voters-say-chunks-are-gone.md) |
+| 3 | fixed | [A commit at a follower got an internal error](followers-commit-panics-in-vetting.md) |
+| 3 | open | [A replica that starts late in a shared first copy takes a copy of its own](late-replica-takes-its-own-copy.md) |
 | 3 | fixed | [`serve --backup` and `demo` end at once in the image](image-cannot-serve-backup.md) |
 | 3 | fixed | [A relay that measures the voters under load does without a short cut for 20 minutes](load-costs-the-short-cut.md) |
-| 3 | open | [A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts](many-given-up-values-clash.md) |
+| 3 | fixed | [A transaction that gives up very many values of a unique `TEXT` clashes with unrelated inserts](many-given-up-values-clash.md) |
 | 3 | fixed | [Replicas that cannot serve each other go on waiting for their couriers](near-couriers-borne-for-good.md) |
 | 3 | fixed | [A sort computes its key at each comparison](nearest-rows-measure-again.md) |
 | 3 | fixed | [A `NULL` in a list of tags gives an internal error](null-in-a-list-of-tags.md) |
@@ -1345,10 +1356,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A node that stops during a copy reports an outage of its source](stopped-copy-blames-its-source.md) |
 | 3 | fixed | [The tests of summaries do not wait for the summarizer](test-outruns-the-summarizer.md) |
 | 3 | fixed | [A push is told that its own commit is absent while a twin of it finishes](twin-commit-hides-chunk.md) |
-| 3 | open | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
+| 3 | fixed | [Two transactions both hold a unique prefix, in spellings of different lengths](unique-prefix-held-twice.md) |
 | 3 | fixed | [The replicas of a returning region leave their relay, and fetch from afar what it is fetching](returning-replicas-leave-their-relay.md) |
 | 3 | fixed | [`status` blames the link to a starved relay](status-blames-link-of-starved-relay.md) |
 | 3 | fixed | [A node that replays a long backlog says that it gets none of its data](replay-is-no-progress.md) |
-| 3 | open | [A pusher's forged seal is believed](forged-seal-is-believed.md) |
-| 3 | open | [A column that a squash added and dropped stays beside its copy](squash-hides-a-passing-column.md) |
+| 3 | fixed | [A pusher's forged seal is believed](forged-seal-is-believed.md) |
+| 3 | open | [A false seal is believed if a mirror brings it, or if it is stored already](unvetted-seal-is-believed.md) |
+| 2 | fixed | [A search misses a row whose virtual text Dolt computed otherwise](dolts-virtual-text-misleads-a-search.md) |
+| 3 | fixed | [A push fails if an indexed formula overflows in any of its commits](indexed-failing-formula-refuses-push.md) |
+| 3 | fixed | [A column that a squash added and dropped stays beside its copy](squash-hides-a-passing-column.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |

@@ -13,7 +13,7 @@ by address then found two more faults:
 
 **Cause.** All three compared the addresses of tables or of root values, and a seal changes those.
 
-**Fix.** Where addresses differ, `table.AnyDiffers` and `table.SameRoots` open the tables and ignore the seal. So the log now opens both versions
+**Fix.** Where addresses differ, `merge.AnyDiffers` and `merge.SameRoots` open the tables and ignore the seal. So the log now opens both versions
 of a named table for each commit that it lists. The tests are in `internal/sql/server/seal_test.go`.
 The first version read only stored chunks, and so failed on a publication of chosen tables, whose root value is new. An existing script showed that.
 

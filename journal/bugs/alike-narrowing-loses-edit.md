@@ -9,7 +9,7 @@
 
 **Cause.** The merge converts the base to the new type, which made it 0. So the edit looked like no change.
 
-**Fix.** If a value of the base does not convert back to what it was, the two sides must agree on it, or the table clashes (`refuseRoundedEdits` in `table/mergebase.go`).
+**Fix.** If a value of the base does not convert back to what it was, the two sides must agree on it, or the table clashes (`refuseRoundedEdits` in `table/merge/base.go`).
 
 **Test.** Three cases in `internal/sql/server/testdata/migratedalike.txt`, seen to fail without the fix.
 

@@ -9,7 +9,7 @@
 
 **Cause.** A copy is known by its values only if it still lives, so nothing led from the first `a` to the third. And the old `b`, by taking the name `tmp`, counted as that `a` too.
 
-**Fix.** A refusal. The table clashes if a copy that was added under the old column's name has been dropped in its turn, or if another new column has taken its standing (`lostCopy` in `table/lineage.go`).
+**Fix.** A refusal. The table clashes if a copy that was added under the old column's name has been dropped in its turn, or if another new column has taken its standing (`lostCopy` in `table/merge/lineage.go`).
 A column that counts as only one other is paired first.
 
 **Test.** `TestAColumnThatWasCopiedAsideAndCopiedAgainClashes` in `internal/sql/compat`, seen to fail.

@@ -14,7 +14,7 @@ the old one into the new one.
 only defaults in its column. A table counts as replaced if one deleted a row and changed all the others. The case that was reported now
 clashes. What stays open cannot be seen: a column that was empty before, or that the same commit fills, gives the very commit that no
 statement or an `UPDATE` gives, and so does a new table with the old keys. Those writes must merge. The doubt also covers new
-rows, the rows of a side that has changed the schema (`table/mergeemptied.go`), and a table under each name that it has had.
+rows, the rows of a side that has changed the schema (`table/merge/emptied.go`), and a table under each name that it has had.
 
 **No fix exists for the rest.** With Dolt 2.3.0 and a fixed date, three branches from `t = (1, NULL), (2, 5)` each made one commit: `UPDATE t SET w = 6
 WHERE id = 2`; the same after `DROP w` and `ADD w`; and a `DROP TABLE`, `CREATE TABLE` and `INSERT` of those rows. All three had one hash. An edit of

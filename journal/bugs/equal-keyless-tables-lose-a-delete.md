@@ -10,7 +10,7 @@ The merge passed, and kept a row. An edit or a new copy was lost in the same way
 
 **Cause.** The two tables were equal, and so were taken for one change, unless they had more distinct rows than the base.
 
-**Fix.** The base is given the new schema, and compared with them (`rewrittenTwice` in `table/mergekeyless.go`). Their rows clash if there are more than
+**Fix.** The base is given the new schema, and compared with them (`rewrittenTwice` in `table/merge/keyless.go`). Their rows clash if there are more than
 before, if only some of a set of equal rows are gone, or if there are new ones and fewer in all. Had both deleted the same row, the three
 tables would be the same, so no result is sure.
 

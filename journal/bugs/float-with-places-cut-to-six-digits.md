@@ -28,7 +28,7 @@ Checks, stored generated columns and `ON DUPLICATE KEY UPDATE` follow the same r
 
 Virtual columns had the rule too, and lost it again. Their indexes have the keys that Dolt and earlier releases compute, so stored
 rows could no longer be changed or deleted. Now a virtual column is read with the places, and its keys are computed without
-(`table/virtualkeys.go`). No such index is ever searched, so it changes no answer.
+(`table/coding/virtualkeys.go`). No such index is ever searched, so it changes no answer.
 
 **Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`, and
 `internal/sql/compat/floatresults_test.go`.

@@ -1,7 +1,7 @@
 # A pusher's forged seal is believed
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** going through [the ways in which a table comes about](../sealed-tables.md#who-can-give-a-seal-to-rows-that-nobody-checked).
 
@@ -10,6 +10,10 @@ pusher needs the right to write that branch, with which it could also delete the
 
 **Cause.** A seal has a checksum and no signature, so that it can pass through a clone into another cluster.
 
-**Fix.** None was built. It would check the entries that a push changes against its rows, in indexes of integers too.
+**Fix.** Whatever readers will believe of a tree is [checked when it arrives](../sealed-tables.md#checking-at-the-door), in each new commit of a push and in each write of a follower:
+its order, its inner keys, and that its entries are those of the rows. That holds for indexes of integers too.
 
-**Test.** The expected failure `TestAFalseSealHidesNoRow`.
+**Test.** `TestAFalseSealHidesNoRow`, the others of `vetting_test.go` in `internal/sql/table`, and `TestNoPushedCommitHasAnIndexThatLacksARow`.
+
+**Cost.** A first push of a million rows takes 3.3 s for 2.3 s. A history in which Dolt itself once damaged an index is refused until those commits are squashed.
+A mirror [still believes its source](unvetted-seal-is-believed.md), which an admin has chosen: a refusal would stop it for good.

@@ -1,7 +1,7 @@
 # A full collection keeps the bytes of deleted data
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test.
 
@@ -9,10 +9,10 @@
 No query could read the text any more, but it was still in every node's packs, in the primary's Raft log, and in a new `seed`.
 
 **Cause.** A pass takes a chunk out of the index, and rewrites its pack only once over a quarter of that is garbage (`packFile.isWasteful`). A seed
-takes whole packs. The Raft log is cut by its own rule, which a collection does not touch. So an erasure cannot be finished on request.
+takes whole packs. The Raft log is cut by its own rule, which a collection does not touch. So an erasure could not be finished on request.
 
-**Fix.** None yet. It needs a pass that rewrites every pack with any garbage and cuts the Raft log. Doing so in every full pass would copy
-nearly the whole store to free a few bytes, and end the sharing of files with seeds, so it has to be asked for. By reading, that pass must move every pack with any garbage (`choosePacks`),
-write the first segment of the log again without what was pruned, and compact the Raft log, roll it twice and zero its spare segment, which is reused unwiped.
+**Fix.** `gc --full` [erases](../erasing-deleted-data.md). The full passes that a node starts by itself are as they were.
 
-**Test.** `TestAFullPassErasesWhatWasDeleted` in `internal/store` has the expected failure. It covers the packs, and not the Raft log.
+**Test.** `TestAFullCollectionErasesDeletedRowsFromEveryFile` in `test/operations`, and `erase_test.go` in `store`, `primary` and `primary/wal`.
+
+**Cost.** `gc --full` may copy the whole store, ends its sharing of those files with seeds, and empties a partial follower's disk cache.

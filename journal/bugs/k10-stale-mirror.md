@@ -16,7 +16,7 @@ which the mirror is paused, fails for a cause outside the cluster, or has a requ
 its own ticks. A connection's own bound and `serve_without_proof` accept a stale mirror as they accept a stale node, and
 an admin may still fetch.
 
-**Tries that failed.** [The unreleased work](../unreleased/decisions-in-the-log.md) counted all time since the last
+**Tries that failed.** [The unreleased work](../decisions-in-the-log.md#the-first-version) counted all time since the last
 finished round. Its last storm refused 399 reads with the source in reach. That tree was run again. A storm of 6 minutes
 on 9 nodes, a frozen leader and starved voters gave no mark. But with 100 ms between the voters and 68 deletes a second
 in another database it refused 181 reads in 20 s with the same message: [the mirror's creation of a branch

@@ -13,7 +13,7 @@
 leaves, and that was done in the statement's context. So a text made of a number took the connection's collation, and corrections
 that spare definitions applied.
 
-**Fix.** They are cloned in the context for definitions, in which they were built (`table/formulas.go`).
+**Fix.** They are cloned in the context for definitions, in which they were built (`table/write/formulas.go`).
 
 **Test.** `TestALongWriteComputesColumnsAsTheyAreDefined` in `internal/sql/engine`, which fails without the fix.
 

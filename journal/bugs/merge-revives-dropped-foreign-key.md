@@ -9,7 +9,7 @@
 `sales_ibfk_1`. With `ON DELETE CASCADE`, the next delete of a user deleted that user's orders. It also happens if both sides rename the table alike and one
 drops the key. A key with a given name clashes, as it should.
 
-**Cause.** The rename renames the key too, and no entry of `keyLikenesses` (`table/mergekeynames.go`) paired it with the base's key.
+**Cause.** The rename renames the key too, and no entry of `keyLikenesses` (`table/merge/keynames.go`) paired it with the base's key.
 So it counted as dropped on both sides and as added on one. So did a key called `orders_ibfk_user`, which a rename changes as well.
 
 **Fix.** Keys are paired under the names that the lineage gives their tables and columns in the base. The drop then clashes, as for a key with a

@@ -13,7 +13,7 @@
 owners.
 
 **Fix.** The shortcut is taken only if the ranges ascend in the first column (`ascendsInFirstColumn` in
-`internal/sql/table/extreme.go`).
+`internal/sql/table/plans/extreme.go`).
 
 **Test.** `TestRangesThatInterleaveAreNotTakenForTheOrderOfAnIndex` in `internal/sql/compat/joinkeys_test.go`.
 

@@ -9,7 +9,7 @@
 
 **Cause.** The merge now read that revert, which it used to leap, and paired its columns by their names.
 
-**Fix.** If such a commit makes the table just what it was at the base, the first tags hold. Any other such revert whose names and tags disagree clashes (`weighFirstTags` in `table/revivals.go`).
+**Fix.** If such a commit makes the table just what it was at the base, the first tags hold. Any other such revert whose names and tags disagree clashes (`weighFirstTags` in `table/merge/revivals.go`).
 
 **Test.** `TestAnEarlierReleasesRevertOfARebuildAndOfRenamesCrossesNoColumns` in `internal/sql/server`, seen to fail.
 

@@ -11,7 +11,7 @@ values exchanged. No column was lost or gained, so the rule had no say.
 **Cause.** The revert changed all tags, so the columns were paired by name. An unmarked commit that does so must keep the rows as they were, but reverts were exempt.
 The second copy brought back the tag of the key, whose change would have refused the merge.
 
-**Fix.** The exemption is deleted (`carryOn` in `table/descent.go`). The table clashes until `--column` has stated its columns.
+**Fix.** The exemption is deleted (`carryOn` in `table/merge/descent.go`). The table clashes until `--column` has stated its columns.
 
 **Test.** `TestAnEarlierReleasesRevertOfARebuildAndASwapCrossesNoColumnsOfABranchInsideIt` in `internal/sql/server`, seen to fail.
 

@@ -9,7 +9,7 @@
 
 **Cause.** A column that takes a dropped one's name may be its copy, so a new row may lose the dropped value only if it has one for that heir. The merge sought the heir by that name.
 
-**Fix.** The lineage says which column the heir is (`doubtfulColumn` in `table/lineage.go`).
+**Fix.** The lineage says which column the heir is (`doubtfulColumn` in `table/merge/lineage.go`).
 
 **Test.** `TestAColumnThatOnceHadADroppedOnesNameKeepsANewRowsValue` in `internal/sql/compat`, seen to fail. None of 944 random merges now clashes where 49fb151c was right.
 

@@ -14,8 +14,8 @@ whose statement was a `BEGIN ... END` did nothing.
 it with Go's formats when it is read. It runs only the first operation of a handler, and looks for variables in only
 some clauses.
 
-**Fix.** That interpreter is no longer used. `internal/sql/engine/storedprocedures.go` and the `procedure*.go` files
-beside it run the procedure's syntax. An assignment converts as one to a column does, and a query reads a variable as a
+**Fix.** That interpreter is no longer used. The files of `internal/sql/engine/storedproc`
+run the procedure's syntax. An assignment converts as one to a column does, and a query reads a variable as a
 literal of its type.
 
 Correcting the engine's from outside was weighed. Values could be converted as its queries return them, but it does not

@@ -15,7 +15,7 @@ yet, but a grant can be older than a branch: it has a pattern, or was given earl
 a hash, that user must read the whole database. The error names no user.
 
 Demanding `--tables` for every new branch was weighed, and not built. It would leave no way to publish triggers and routines, and would
-burden the clusters that have no partners.
+burden the clusters that have no partners. [It came later](publication-leaks-by-a-later-grant.md), with `--all`.
 
 **Cost.** Such a call reads the cluster's users once. A caller who may create the branch learns that some grant covers the name.
 

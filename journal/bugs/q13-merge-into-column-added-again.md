@@ -32,7 +32,7 @@ an amend or a further pick. Giving the column another tag there was weighed: the
 its next change of schema would clash.
 
 After `RENAME TABLE t TO old; CREATE TABLE t`, a merge or a revert put changes of the old table into the new one, and a delete
-did nothing. The commits now show that a table with rows gave up its name and an empty one took it (`internal/sql/table/mergeaside.go`).
+did nothing. The commits now show that a table with rows gave up its name and an empty one took it (`internal/sql/table/merge/aside.go`).
 While that side still has the old table, each row that the other side changed clashes, unless the new table has a true copy of it.
 A winner settles such a row in the new table. Moving the changes to `old` was weighed: a log's new rows are as likely meant for the name.
 A first try kept those events without their order. It refused plain inserts after a migration by a copy had been rolled back, or had run on

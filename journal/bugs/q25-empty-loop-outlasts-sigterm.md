@@ -13,7 +13,7 @@
 something.
 
 **Fix.** [Our own interpreter](procedure-variables-have-no-type.md) looks at the context in each round of a loop
-(`internal/sql/engine/procedureflow.go`).
+(`internal/sql/engine/storedproc/flow.go`).
 
 **Test.** `TestALoopThatEvaluatesNothingCanBeKilled` in `internal/sql/server/stopping_test.go`. It was seen to fail
 without the fix.

@@ -15,7 +15,7 @@ excuse. An outage has a reach, so one cut link or full voters excuse less than a
 that strikes at its end, such as a power loss, no longer excuses the sound time before it. The storm undoes deletes, and has a lane of rare
 operations: slow leaders, cut links, changes of voters, a restored backup, and replicas that join. One test goes through them all, and
 another through two promotions that lose confirmed writes. Most of this comes from
-[the unreleased work](../unreleased/rare-operations-in-the-storm.md). Its first run found [a fault](broken-link-leaves-write-in-doubt.md).
+[the unreleased work](../rare-operations-in-the-storm.md). Its first run found [a fault](broken-link-leaves-write-in-doubt.md).
 
 **Test.** `TestAnOutageExcusesOnlyWhatItCanCause` in `internal/verify/checker`, and `TestEachRareOperation` and
 `TestTwoPromotionsLeaveConfirmedWritesBehind` in `test/faults`.

@@ -9,7 +9,7 @@
 
 **Cause.** A revert brought back a dropped column only under its last name. So this one counted as new, and the branch's as dropped.
 
-**Fix.** It is known by its tag, under any name (`revived` in `table/columnlives.go`). [The revert says so](range-revert-revives-wrong-column.md) if that is the wrong one.
+**Fix.** It is known by its tag, under any name (`revived` in `table/merge/columnlives.go`). [The revert says so](range-revert-revives-wrong-column.md) if that is the wrong one.
 
 **Test.** `internal/sql/server/testdata/revivals.txt`, seen to fail without the fix.
 

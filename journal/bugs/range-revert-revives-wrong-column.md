@@ -11,7 +11,7 @@ So it did after a revert of the first drop alone, and a column that came back in
 **Cause.** Both have one tag, and a revert does not show how far back it went. The latest was assumed.
 
 **Fix.** A revert follows the way from the commit that it restores, and so knows each column. Where a merge would assume another, it writes a line
-`Brought back:` (`table/revivals.go`). A column that gets its name back by a revert no longer counts as a copy.
+`Brought back:` (`table/merge/revivals.go`). A column that gets its name back by a revert no longer counts as a copy.
 
 **Test.** `internal/sql/server/testdata/revivals.txt`, seen to fail without the fix.
 

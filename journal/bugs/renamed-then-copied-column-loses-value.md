@@ -10,7 +10,7 @@ So it did if another column then took the copy's name.
 
 **Cause.** A copy was sought only under the first and the last name of a dropped column, and not at all once another had taken one of those.
 
-**Fix.** It is sought under all its names (`findCopies` in `table/lineage.go`), and must still have had all its values.
+**Fix.** It is sought under all its names (`findCopies` in `table/merge/lineage.go`), and must still have had all its values.
 
 **Test.** Two cases of `TestValuesFollowTheirColumnsThroughAnyMigration` in `internal/sql/compat`, seen to fail.
 

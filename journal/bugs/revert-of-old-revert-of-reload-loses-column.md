@@ -9,7 +9,7 @@
 
 **Cause.** The revert says that it brings back a dropped column. On the merge's way none was dropped, so the column counted as new, and its namesake as lost.
 
-**Fix.** That namesake may then live on, so the row clashes (`Leg.leavesOpen` in `table/revivals.go`).
+**Fix.** That namesake may then live on, so the row clashes (`Leg.leavesOpen` in `table/merge/revivals.go`).
 
 **Test.** `TestARevertOfAnEarlierReleasesRevertOfAReloadLosesNoValue` in `internal/sql/server`, seen to fail.
 

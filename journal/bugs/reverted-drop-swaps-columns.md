@@ -10,7 +10,7 @@
 **Cause.** The restored table was paired with the dropped one by the names of their columns, as a reload is.
 
 **Fix.** A table that a revert restores is paired by tags, if it has other names than the dropped one. Where those mislead, as after a reload in the range, the revert names the sources
-(`table/revivals.go`). A restored table also took the edits of another that had had its name meanwhile. With no tag in common, the two now clash.
+(`table/merge/revivals.go`). A restored table also took the edits of another that had had its name meanwhile. With no tag in common, the two now clash.
 
 **Test.** `internal/sql/server/testdata/revivals.txt`, seen to fail without the fix.
 

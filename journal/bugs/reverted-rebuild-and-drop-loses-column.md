@@ -10,7 +10,7 @@ had been renamed, the row merged with `NULL` in it.
 
 **Cause.** The rebuild gave the column another tag, and the revert its first. Dropped columns were sought only by their last.
 
-**Fix.** The revert names the last tag in a second line `Brought back:` (`table/revivals.go`). For an unmarked one, a merge also goes by the first tags.
+**Fix.** The revert names the last tag in a second line `Brought back:` (`table/merge/revivals.go`). For an unmarked one, a merge also goes by the first tags.
 
 Random histories of renames, drops, rebuilds, reloads and reverts were compared with a model. Of 3,744 merges across those made here, none is wrong. Of 5,511 across those made by
 49fb151c, 161 were wrong, and 36 [still are](unmarked-revert-tells-too-little.md). Some [clash needlessly](reverted-rebuild-clashes-needlessly.md).

@@ -10,7 +10,7 @@ The row's grade landed among the codes.
 
 **Cause.** The revert said that it had brought `code` back. But the way from the branch had never lost that column, so the table was paired by names all the same.
 
-**Fix.** A column that was brought back is not its namesake, unless the revert also says that it continues that (`recreate` in `table/columnlives.go`).
+**Fix.** A column that was brought back is not its namesake, unless the revert also says that it continues that (`recreate` in `table/merge/columnlives.go`).
 It is then a gained column, and [the last rule of merges](../the-last-rule-of-merges.md) refuses the value.
 
 **Test.** `TestAColumnThatARevertBringsBackIsNotItsNamesake` in `internal/sql/compat`, seen to fail without the fix.

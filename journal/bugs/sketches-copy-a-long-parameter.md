@@ -12,7 +12,7 @@
 values that it had failed to encode, and up to 4,096 sketches wait for their turn. The limit of 8 kB on the statement's text does
 not count parameters.
 
-**Fix.** A changed row's values are kept only together with their encoding (`table/sketcher.go`). That also holds for long results of `CONCAT`.
+**Fix.** A changed row's values are kept only together with their encoding (`table/write/sketcher.go`). That also holds for long results of `CONCAT`.
 
 **Test.** `TestASketchKeepsNoRevisionWithABlob` in `internal/sql/table`, which fails without the fix.
 

@@ -12,7 +12,7 @@
 
 **Fix.** Against a drop or a rename, a table counts as unchanged if only the spelling of its schema differs.
 
-**Test.** `TestATableThatOnlyGotTheNotesOfItsTypesMayBeDroppedByTheOtherSide` in `internal/sql/table/mergerespelt_test.go`, which fails
+**Test.** `TestATableThatOnlyGotTheNotesOfItsTypesMayBeDroppedByTheOtherSide` in `internal/sql/table/merge/respelt_test.go`, which fails
 without the fix.
 
 **Cost.** None.

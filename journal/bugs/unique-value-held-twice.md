@@ -34,4 +34,4 @@ unique index whose keys are not in blobs, and looks for the twins of a key.
 `TestAValueOfAnyUniqueKeyIsHeldOnce` has ten keys in six orders, each with an equal and another value. `TestLongStatementsClashAsShortOnesDo`
 repeats the cases with 900 rows in a statement.
 
-**Left.** [A prefix whose equal spellings are cut at different characters.](unique-prefix-held-twice.md)
+[A prefix whose equal spellings are cut at different characters](unique-prefix-held-twice.md) was mended later.

@@ -22,7 +22,7 @@ The four open rows can have no cure: the commit looks like an `UPDATE`, and the 
 
 **Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
 
-**Fix.** In part. A merge compares the restored values with those of the column that was dropped last (`table/untoldrevivals.go`). If they differ, or are
+**Fix.** In part. A merge compares the restored values with those of the column that was dropped last (`table/merge/untoldrevivals.go`). If they differ, or are
 all defaults, it looks for an earlier dropped column with that tag, also before its base. If there is one, an edit of that column clashes. The values never
 choose the earlier column, since a range may also undo the writes to the later one. A revert of a revert is searched for the signs of a hidden drop, like the commit that it redoes.
 

@@ -1,47 +1,53 @@
 # Work that was never released
 
-After `9cc68fa` came work on a datagram transport, archives and speed. A fault test failed on it, and its storms had 817 violations of
-"available", so it was not released. Its tree is commit `1b4eab5`, which is in the history without its effect. Its mends of bugs were
-taken again one at a time, and are in [the list of bugs](../bugs/README.md).
+Two trees failed their checks, and were not released. Both are in the history without their effect. Much of their work was ported later,
+and those pages have moved to [the journal](../README.md). The pages here are kept for what was tried and measured. **They describe those
+trees and not the product,** and the commits that they name may not be in the history.
 
-These entries are kept for what was tried and measured. **The paths that they describe are not in the product,** and the commits that
-they name are not in the history.
+## After 9cc68fa
 
-- [Two hundred changes a second on one branch](a-busy-branch.md)
-- [A copy is the packs](a-copy-is-the-packs.md)
-- [A position is used once](a-position-is-used-once.md)
-- [A relay that refills](a-relay-that-refills.md)
-- [A slow leader, and a link that is cut](a-slow-leader.md)
-- [Clogged links between voters](clogged-links.md)
-- [Decisions in the log](decisions-in-the-log.md)
-- [Faults on real machines, with datagrams](faults-on-real-machines-with-datagrams.md)
-- [The fourth release beside `9cc68fa`](figures-of-the-fourth-release.md)
-- [Merging rows that changed shape](merging-rows-that-changed-shape.md)
-- [Rare operations in the storm](rare-operations-in-the-storm.md)
-- [Short cuts for every size](short-cuts-for-every-size.md)
-- [Short shipments ride in the Raft log](short-shipments.md)
-- [Starved voters](starved-voters.md)
-- [Reading the past by time](the-past-by-time.md)
-- [What a command costs the state machine](what-a-command-costs.md)
+This tree, `1b4eab5`, had a datagram transport, archives and work on speed. A fault test failed on it, and its storms had 817 violations of
+"available". Its mends of bugs were taken again one at a time, and are in [the list of bugs](../bugs/README.md).
+
+| Page | What the product has |
+|---|---|
+| [A copy is the packs](a-copy-is-the-packs.md) | [A copy in volumes](../a-copy-in-volumes.md), since this one began again when it was killed |
+| [Short cuts for every size](short-cuts-for-every-size.md), [short shipments in the Raft log](short-shipments.md) and [200 changes a second on one branch](a-busy-branch.md) | [One link for every size](../one-link-for-every-size.md) |
+| [Reading the past by time](the-past-by-time.md) | [Dates by the middle clock](../dating-by-the-middle-clock.md) |
+| [Merging rows that changed shape](merging-rows-that-changed-shape.md) | [Merges in which both sides migrate](../both-sides-migrate.md) |
+
+It was measured [beside `9cc68fa`](figures-of-the-fourth-release.md), and [under faults on real machines](faults-on-real-machines-with-datagrams.md).
 
 ## After 49fb151c
 
-More work on speed and features followed `49fb151c`, and two runs of CI failed on it. Its tree is commit `81774e5b`, which is in the history
-without its effect. [Its new pages](81774e5b/) are kept as they were, so their links hold only in that tree. [Its core was ported later](../porting-the-core.md), and those pages have moved to the journal. These of its bugs were also in `49fb151c`:
-
-| Grade | Bug | Now |
-|--:|---|---|
-| 1 | A mirror follows a restore that is collected at once | brought over |
-| 1 | [A unique text takes equal values](81774e5b/bugs/unique-text-takes-equal-values.md) | brought over |
-| 2 | [A `DELETE` counts cascaded rows](81774e5b/bugs/delete-counts-cascaded-rows.md) | brought over |
-| 2 | A read lock takes a container of the same process id back | brought over; [a part is open](../bugs/dump-program-by-pid.md) |
-| 2 | [A lost entry and a leftover cancel](81774e5b/bugs/lost-entry-and-leftover-cancel.md) | brought over |
-| 2 | [A fraction matches a member](../bugs/fraction-matches-a-member.md); [types differ by statement](../bugs/types-differ-by-statement.md) | open; not brought over |
-| 3 | [A big commit chases its branch](81774e5b/bugs/a-big-commit-chases-its-branch.md); [a voter rests though it has room](81774e5b/bugs/a-voter-rests-though-it-has-room.md); [a damaged node drains for long](81774e5b/bugs/damaged-node-drains-for-ten-seconds.md) | brought over |
-| 3 | [The same migration](81774e5b/bugs/same-migration-refuses-merge.md), or [a wider column](81774e5b/bugs/wider-column-strands-branches.md), refuses a merge | mended |
-| 3 | A flood over many branches | [open](../bugs/flood-over-many-branches.md) |
-| 3 | [Unnamed keys refuse a merge](81774e5b/bugs/merge-refuses-unnamed-keys-and-documents.md) | [mended](../both-sides-migrate.md) |
-| 3 | Probably, by reading: [a backlog is never detached](81774e5b/bugs/backlog-in-the-log-is-never-detached.md), [a near replica's always is](81774e5b/bugs/near-replica-gets-its-bundles-detached.md), [a shipment hangs](81774e5b/bugs/download-ends-another-upstreams-detour.md), [a relay shuns its upstream](81774e5b/bugs/relay-shuns-a-blameless-upstream.md) | not yet tried or brought over |
-
+This tree, `81774e5b`, had more work on speed and features, and two runs of CI failed on it. [Its core was ported later](../porting-the-core.md).
 The storm's failure in CI is best explained by [a bug of writes at followers](../bugs/followers-write-is-refused-for-one-voters-trouble.md), which were ported with its fix.
 Its logs were lost, so that is not proved.
+
+| Page | What the product has |
+|---|---|
+| [A deputy at the leader](81774e5b/a-deputy-at-the-leader.md) | [Second runs in the branch's queue](../more-work-in-the-queue.md#second-runs) |
+| [A transaction at a distant voter](81774e5b/a-transaction-at-a-distant-voter.md) | [Writes on a premise](../proposing-on-a-premise.md). That tree took its further design back too |
+| [What holds small commits back](81774e5b/what-holds-small-commits-back.md) | Nothing, since no trial gained more than the noise |
+| [No entry waits for its shipment](81774e5b/no-entry-waits-for-its-shipment.md) | An entry may still be [held for 600 ms](../one-link-for-every-size.md#entries-whose-data-is-late) |
+| [Behind a full line](81774e5b/behind-a-full-line.md) | Some of its cures, such as those for [floods](../bugs/flood-over-many-branches.md) and for [data that crosses twice](../bugs/cold-read-outlasts-full-link.md) |
+| [The stages of a copy](81774e5b/the-stages-of-a-copy.md) | [Volumes](../a-copy-in-volumes.md), without the work on several cores |
+| [Merging rows that changed shape](81774e5b/merging-rows-that-changed-shape.md) | [Its merge of schemas](../both-sides-migrate.md), but not its pairing of columns by tags |
+| [One pass of types](81774e5b/one-pass-of-types.md), and [one table of comparisons](81774e5b/one-table-of-comparisons.md) | [A list of corrections](../sql-by-stage.md) |
+| [A layer's id as its primary key](81774e5b/layer-ids.md) | [A narrower rule](../layer-ids.md) |
+
+It was measured [after showing first](81774e5b/figures-after-showing-first.md), [at its end](81774e5b/figures-of-the-fifth-release.md) and
+[on real machines](81774e5b/real-machines-and-small-packets.md), and [checked from outside](81774e5b/checked-from-outside-at-a1f7ef02.md).
+
+### Its bugs
+
+| Grade | Bug | In the product |
+|--:|---|---|
+| 1 | [A mirror follows a restore that is collected at once](../bugs/restore-then-gc-followed.md); [a unique text takes equal values](../bugs/unique-text-takes-twins.md) | fixed |
+| 2 | [A `DELETE` counts cascaded rows](../bugs/delete-counts-cascaded-rows.md); [a lost entry and a leftover cancel](../bugs/index-compared-by-count.md); [a fraction matches a member](../bugs/fraction-matches-a-member.md); [types differ by statement](../bugs/types-differ-by-statement.md); [edits follow a table that only looks renamed](../bugs/squash-passes-new-table-off-as-renamed.md) | fixed |
+| 2 | [A read lock takes a container of the same process id back](../bugs/dump-program-by-pid.md) | fixed in part, and the rest is documented |
+| 2 | [A merge takes any table that is renamed into place for a copy](81774e5b/bugs/merge-takes-any-table-for-a-copy.md) | never there, since such a copy clashes |
+| 3 | [A big commit chases its branch](../bugs/a-big-commit-chases-its-branch.md); [a voter rests though it has room](../bugs/a-voter-rests-though-it-has-room.md); [a damaged node drains for long](../bugs/damaged-node-drains-for-ten-seconds.md) | fixed |
+| 3 | [The same migration](../bugs/same-migration-refuses-merge.md), [a wider column](../bugs/wider-column-strands-branches.md) or [unnamed keys](../bugs/merge-refuses-unnamed-keys.md) refuse a merge | fixed |
+| 3 | [A flood over many branches](../bugs/flood-over-many-branches.md); [a backlog is never detached](../bugs/backlog-in-the-log-is-never-detached.md); [a near replica's always is](../bugs/near-replica-gets-its-bundles-detached.md); [a shipment hangs](../bugs/download-ends-another-upstreams-detour.md); [a relay shuns its upstream](../bugs/relay-shuns-a-blameless-upstream.md) | fixed |
+| 3 | [A branch at a hash is refused while a follower fills in its log](../bugs/branch-at-a-hash-is-refused-while-the-log-fills.md) | brought over |

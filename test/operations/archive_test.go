@@ -69,7 +69,7 @@ func (a archived) pruneAll() {
 	for _, n := range a.Nodes() {
 		if n.PID() != 0 {
 			eventually(a.t, func(c *assert.CollectT) { assert.GreaterOrEqual(c, statusOf(c, n).Floor, head) })
-			exits(a.t, 0, "gc", "--full", "--node", n.HTTP)
+			collectFully(a.t, n)
 		}
 	}
 	require.GreaterOrEqual(a.t, statusOf(a.t, a.first).Oldest, head)

@@ -19,7 +19,7 @@ import (
 var pages = []string{
 	"README.md", "docs/guides/try-it.md", "docs/guides/runbook.md",
 	"docs/reference/commands.md", "docs/reference/history.md", "docs/reference/security.md",
-	"docs/reference/settings.md", "docs/guides/editing.md",
+	"docs/reference/settings.md", "docs/guides/editing.md", "docs/guides/publishing.md",
 }
 
 func TestTheCommandsInTheDocs(t *testing.T) {

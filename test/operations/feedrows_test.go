@@ -162,7 +162,7 @@ func TestReplayingTheFeedsRowsGivesTheSource(t *testing.T) {
 		require.NoError(c, err)
 		require.Equal(c, node.Position, node.Durable)
 	})
-	exits(t, 0, "gc", "--node", replica.HTTP, "--full")
+	collectFully(t, replica)
 
 	copies := map[string]tableCopy{"roads": {}, "notes": {}, "aside": {}}
 	query, resumed := httpapi.LogQuery{Rows: true, Refs: []string{"main", "fresh"}}, 0
@@ -245,7 +245,7 @@ func TestAReaderOfRowsHoldsTheFloor(t *testing.T) {
 		require.EqualValues(c, 5, cluster.Node.Durable)
 	})
 	for _, n := range []*localcluster.Node{primary, replica} {
-		exits(t, 0, "gc", "--node", n.HTTP, "--full")
+		collectFully(t, n)
 	}
 	text := exits(t, 0, "log", "--node", replica.HTTP, "--rows", "--after", "3")
 	assert.Contains(t, text, `insert  places  {"id":2,"name":"place 2"}`)

@@ -74,7 +74,7 @@ func TestAPromotedReplicaLeavesTheRelaysTheirHistory(t *testing.T) {
 				awaitPlaces(t, "1,2", relay)
 				require.NoError(t, relay.Stop())
 			}
-			exits(t, 0, "gc", "--node", heir.HTTP, "--full")
+			collectFully(t, heir)
 
 			primary.Kill()
 			require.NoError(t, heir.Stop())
@@ -85,7 +85,7 @@ func TestAPromotedReplicaLeavesTheRelaysTheirHistory(t *testing.T) {
 			start(t, c, heir)
 			addPlaces(t, heir, 3, 3)
 			awaitPlaces(t, "1,2,3", relay)
-			exits(t, 0, "gc", "--node", relay.HTTP, "--full")
+			collectFully(t, relay)
 			require.Zero(t, statusOf(t, relay).Oldest)
 
 			eventually(t, func(c *assert.CollectT) { assert.Zero(c, statusOf(c, heir).Oldest) })
@@ -186,8 +186,8 @@ func TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone(t *testing.T) {
 			branched := statusOf(t, primary).Position + 1
 			execAll(t, connect(t, primary.DSN("atlas")), passingBranch...)
 			exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
-			exits(t, 0, "gc", "--node", heir.HTTP, "--full")
-			exits(t, 0, "gc", "--node", replica.HTTP, "--full")
+			collectFully(t, heir)
+			collectFully(t, replica)
 			require.NoError(t, heir.Stop())
 			if lost == "entries" {
 				require.NoError(t, heir.Wipe())
@@ -239,7 +239,7 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 	execAll(t, db, passingBranch...)
 	addPlaces(t, primary, 2, 2)
 	awaitPlaces(t, "1,2", heir)
-	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
+	collectFully(t, heir)
 	primary.Kill()
 	require.NoError(t, errors.Join(heir.Stop(), relay.Follow(heir.Name)))
 	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
@@ -256,7 +256,7 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 	start(t, c, relay)
 	awaitPlaces(t, "1,2", relay)
 	exits(t, 0, "wait", "--node", heir.HTTP, "--whole")
-	exits(t, 0, "gc", "--node", relay.HTTP, "--full")
+	collectFully(t, relay)
 	require.Zero(t, statusOf(t, relay).Oldest)
 	eventually(t, func(c *assert.CollectT) { assert.Zero(c, runWith(t, "", undo...).code) })
 	assert.Equal(t, "a week of work", valueOf(t, connect(t, heir.DSN("")), "SELECT name FROM `atlas/survey`.places WHERE id = 7"))

@@ -124,7 +124,7 @@ func withRefsInAFile(t *testing.T) (c *localcluster.Cluster, branch string) {
 			"SELECT 80 * a.i + b.i, RANDOM_BYTES(1000) FROM s a, s b")
 	require.NoError(t, first.Stop())
 	start(t, c, first)
-	exits(t, 0, "gc", "--full", "--node", first.HTTP)
+	collectFully(t, first)
 	c.Node("primary-3").Kill()
 	time.Sleep(4 * time.Second) // until then the others take its disk for sound
 	return c, name(100)

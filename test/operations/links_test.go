@@ -56,8 +56,10 @@ func TestThePagesThatTheSourceNamesExist(t *testing.T) {
 func TestTheTablesOfContentsListEachPageOnce(t *testing.T) {
 	t.Parallel()
 	contents, journal := proseOf(t, "docs/README.md"), proseOf(t, "journal/README.md")
-	for _, page := range matching(t, "docs/[a-z]*.md", "docs/*/*.md") {
-		assert.Equal(t, 1, strings.Count(contents, "("+strings.TrimPrefix(page, "docs/")+")"), page)
+	for _, page := range matching(t, "docs/*.md", "docs/*/*.md") {
+		if page != "docs/README.md" {
+			assert.Equal(t, 1, strings.Count(contents, "("+strings.TrimPrefix(page, "docs/")+")"), page)
+		}
 	}
 	for _, page := range matching(t, "journal/[a-z]*.md") {
 		assert.Equal(t, 1, strings.Count(journal, "("+path.Base(page)+")"), page)

@@ -72,7 +72,7 @@ func TestAnOldCommitReadsAlikeOnEveryNode(t *testing.T) {
 	})
 	awaitPlaces(t, "1,2", c.Nodes()...)
 
-	collect := func(n *localcluster.Node) { exits(t, 0, "gc", "--node", n.HTTP, "--full") }
+	collect := func(n *localcluster.Node) { collectFully(t, n) }
 	for _, n := range c.Nodes() {
 		collect(n)
 		reader := connect(t, n.DSN("atlas"))

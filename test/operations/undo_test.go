@@ -77,7 +77,7 @@ func TestUndoWhatABotDid(t *testing.T) {
 	for _, n := range c.Nodes() {
 		shown := connect(t, n.DSN("atlas"))
 		eventually(t, func(c *assert.CollectT) { assert.Equal(c, good, valueOf(t, shown, allRefs), n.Name) })
-		exits(t, 0, "gc", "--full", "--node", n.HTTP)
+		collectFully(t, n)
 		exits(t, 0, "verify", "--node", n.HTTP)
 	}
 }
@@ -106,7 +106,7 @@ func TestUndoADroppedDatabase(t *testing.T) {
 	execAll(t, db, "DROP DATABASE atlas")
 	exits(t, 0, "wait", "--node", first.HTTP, valueOf(t, db, "SELECT relaychain_position()"))
 	for _, n := range c.Nodes() {
-		exits(t, 0, "gc", "--full", "--node", n.HTTP) // the replica now has none of the chunks
+		collectFully(t, n) // the replica now has none of the chunks
 	}
 
 	began := time.Now()

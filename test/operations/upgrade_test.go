@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,7 +32,7 @@ type release struct {
 }
 
 var releases = []release{
-	{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"9cc68fa", 3, 2}, {"db34dfc", 3, 2}, {"49fb151c", 3, 2},
+	{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"9cc68fa", 3, 2}, {"db34dfc", 3, 2}, {"49fb151c", 3, 2}, {"62e3f35c", 3, 2},
 	{"1252a5d-lone-voter", 1, 1},
 }
 
@@ -62,7 +63,7 @@ func (r release) testBackupIsRestored(t *testing.T) {
 	start(t, c, first, c.Node("relay-1"), c.Node("replica-1"))
 
 	// The backup is a relay's. Before db34dfc that did not know the forgotten names or the revoked tokens.
-	if r.folder != "db34dfc" && r.folder != "49fb151c" {
+	if slices.Contains([]string{"1252a5d", "5677a85", "9cc68fa"}, r.folder) {
 		require.NoError(t, unnamed.Start())
 		awaitFinding(t, unnamed, status.Forgotten, "")
 		assert.Contains(t, tryJoin(t, 1, unrecordedToken(t, c, first)), "revoked")

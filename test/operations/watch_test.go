@@ -90,7 +90,7 @@ func TestNodesPruneByThemselvesAndTheFeedSaysSo(t *testing.T) {
 		eventually(t, func(c *assert.CollectT) {
 			assert.Contains(c, runWith(t, "", "log", "--node", n.HTTP, "--after", "0").stderr, "was pruned", n.Name)
 		})
-		exits(t, 0, "gc", "--node", n.HTTP, "--full")
+		collectFully(t, n)
 		exits(t, 0, "verify", "--node", n.HTTP)
 	}
 	awaitPlaces(t, "1,2,3,4,5", c.Nodes()...)

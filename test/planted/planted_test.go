@@ -35,7 +35,7 @@ const (
 	random          = "TestRandomClusters"
 	randomReal      = "TestRandomRealGroups"
 	leads           = "rl.seat.standing().Leader == rl.name"
-	findOrphans     = "findOrphans(ctx *sql.Context, l *link) error {"
+	findOrphans     = "findOrphans(ctx *sql.Context, l *table.Link) error {"
 	checkProtection = "checkProtection(c reflog.Change) error {"
 )
 
@@ -105,7 +105,7 @@ var bugs = []struct {
 		{"replication/transfer/unload.go", "defer lease.Release()", "_ = lease"},
 	}, "TestASpoiltShipment/undisturbed_and_rolled_back", ""},
 	{"let a race leave an orphan", []edit{
-		{"sql/table/mergeforeignkeys.go", findOrphans, findOrphans + " return nil;"},
+		{"sql/table/merge/foreignkeys.go", findOrphans, findOrphans + " return nil;"},
 	}, "", "TestStorm$"},
 	{"ignore a protection", []edit{
 		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},

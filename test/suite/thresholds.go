@@ -5,9 +5,9 @@ import "github.com/relaychain/relaychain/test/harness"
 // lowThresholds send the smallest writes and merges down the paths that are meant for large ones. Most tests change a
 // few rows, and would never reach those.
 var lowThresholds = []harness.Edit{
-	{File: "internal/sql/table/rowchanges.go", Old: "const fewDifferences = 16", New: "const fewDifferences = 0"},
-	{File: "internal/sql/table/sketching.go", Old: "worthSketching = 2 * literals.PartSize", New: "worthSketching = 1"},
-	{File: "internal/sql/table/settle.go", Old: "const worthBuildingAhead = 200", New: "const worthBuildingAhead = 1"},
+	{File: "internal/sql/table/merge/rowchanges.go", Old: "const fewDifferences = 16", New: "const fewDifferences = 0"},
+	{File: "internal/sql/table/write/sketching.go", Old: "worthSketching = 2 * literals.PartSize", New: "worthSketching = 1"},
+	{File: "internal/sql/table/settle.go", Old: "const WorthBuildingAhead = 200", New: "const WorthBuildingAhead = 1"},
 	{File: "internal/sql/table/settle.go", Old: "turns.HasSpareProcessors()", New: "(turns.HasSpareProcessors() || true)"},
 	{File: "internal/sql/table/seal.go", Old: "const fewestSealedRows = 2048", New: "const fewestSealedRows = 1"},
 	{File: "internal/dolt/format/tree/splice.go", Old: "nodesWorthAPart = 2, 16", New: "nodesWorthAPart = 2, 1"},

@@ -6,8 +6,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +18,7 @@ import (
 // the measurements.
 
 const (
-	// smallHeap keeps its small pages, so that a quiet node stays as small as it was.
+	// smallHeap keeps its small pages and has no runway, so that a quiet node stays as small as it was.
 	smallHeap = 256 << 20
 	// Huge pages end at mostHuge, or at half of the limit.
 	mostHuge = 4 << 30
@@ -28,30 +26,40 @@ const (
 	pieceSize = 16 << 20
 )
 
-// UseHugePages asks for huge pages where the heap will grow, and takes no memory itself. It is called once, after the
+// PrepareGrowth asks for huge pages where the heap will grow, and keeps a runway ahead of it. It is called once, after the
 // limit has been set and before the node serves.
 //
-// The runtime does not count what the kernel adds to fill a huge page. That cannot pass the limit while all that the
-// runtime has mapped is within it, so the advice is withdrawn for good before then.
-func UseHugePages(ctx context.Context) {
+// The runtime counts neither the runway nor what the kernel adds to fill a huge page. Those cannot pass the limit while all
+// that the runtime has mapped is far within it, so both end for good before then.
+func PrepareGrowth(ctx context.Context) {
 	extent := min(ReadHeap().Limit/2, mostHuge)
-	if extent <= smallHeap || !hugePagesNeedAdvice() || !mayMap(2*extent) {
+	if extent <= smallHeap || !mayMap(2*extent) {
 		return
 	}
-	pieces := mapAhead(extent)[smallHeap/pieceSize:]
+	ahead := runway{first: readFootprint().mappedHeap + smallHeap}
+	ahead.pieces = mapAhead(extent)[smallHeap/pieceSize:]
 	debug.FreeOSMemory() // so that the runtime knows these pages to be absent
-	advise(pieces, unix.MADV_HUGEPAGE)
+	var huge []uintptr
+	if hugePagesNeedAdvice() {
+		huge = ahead.pieces
+	}
+	adviseAll(huge, unix.MADV_HUGEPAGE)
 	go func() {
-		for isMappedFarBelowLimit() && parallel.Sleep(ctx, time.Second) {
+		for now := readFootprint(); now.mapped < now.limit/4*3 && parallel.Sleep(ctx, runwayPause); {
+			now = readFootprint()
+			ahead.follow(now)
 		}
-		advise(pieces, unix.MADV_NOHUGEPAGE)
+		adviseAll(huge, unix.MADV_NOHUGEPAGE)
 	}()
 }
 
 // mapAhead makes the runtime map the next extent bytes of its heap, since mapping would drop any earlier advice. Nothing
 // is written there. The runtime never unmaps its heap, and fills it from the lowest address.
 func mapAhead(extent int64) (addresses []uintptr) {
-	runtime.GC() // one that ended while collections are off would take the heap for vast, and enlarge its metadata
+	// A collection that ended while they are off would take the heap for vast, and enlarge its metadata. GC may return just
+	// before its own has ended, but the world cannot be stopped until then.
+	runtime.GC()
+	runtime.ReadMemStats(new(runtime.MemStats))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	pieces := make([][]byte, extent/pieceSize)
 	for i := range pieces {
@@ -62,16 +70,14 @@ func mapAhead(extent int64) (addresses []uintptr) {
 	return addresses
 }
 
-func advise(pieces []uintptr, advice uintptr) {
+func adviseAll(pieces []uintptr, advice uintptr) {
 	for _, address := range pieces {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, pieceSize, advice) // a refusal costs only speed
+		advise(address, pieceSize, advice)
 	}
 }
 
-func isMappedFarBelowLimit() bool {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64() < samples[1].Value.Uint64()/4*3
+func advise(address, size, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, size, advice) // a refusal costs only speed
 }
 
 func hugePagesNeedAdvice() bool {

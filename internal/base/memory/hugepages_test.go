@@ -33,25 +33,34 @@ func mappings(t *testing.T) (resident, advised int64) {
 	return resident, advised
 }
 
+// hasFreshHeap reports whether the heap is as new as that of a node which starts. If not, it runs the test in a new process.
+func hasFreshHeap(t *testing.T) bool {
+	t.Helper()
+	const mark = "RELAYCHAIN_TEST_FRESH_HEAP"
+	if os.Getenv(mark) != "" {
+		return true
+	}
+	fresh := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	fresh.Env = append(os.Environ(), mark+"=1", "GODEBUG=gctrace=1") // which makes each collection slow to end
+	output, err := fresh.CombinedOutput()
+	assert.NoError(t, err, "%s", output)
+	return false
+}
+
 func TestHugePagesTakeNoMemoryAndEndNearTheLimit(t *testing.T) {
 	if !hugePagesNeedAdvice() || !mayMap(2*mostHuge) {
 		t.Skip("this kernel takes no advice on huge pages")
 	}
-	const mark = "RELAYCHAIN_TEST_FRESH_HEAP"
-	if os.Getenv(mark) == "" { // the heap must be as new as that of a node which starts
-		fresh := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		fresh.Env = append(os.Environ(), mark+"=1")
-		output, err := fresh.CombinedOutput()
-		assert.NoError(t, err, "%s", output)
+	if !hasFreshHeap(t) {
 		return
 	}
 	debug.SetMemoryLimit(2 * smallHeap)
-	UseHugePages(t.Context())
+	PrepareGrowth(t.Context())
 	_, advised := mappings(t)
 	assert.Zero(t, advised, "a small node has none")
 
 	debug.SetMemoryLimit(4 << 30)
-	UseHugePages(t.Context())
+	PrepareGrowth(t.Context())
 	resident, advised := mappings(t)
 	assert.EqualValues(t, 2<<30-smallHeap, advised)
 	assert.Less(t, ReadHeap().Allocated, int64(smallHeap))

@@ -99,6 +99,9 @@ func (h *hand) live() {
 		h.bed.await()
 		if now := time.Since(processStart); now-h.calledAt > lateAfter {
 			h.restsUntil.Store(int64(now + restFor))
+			if hands := crew.Load(); hands != nil {
+				crowd.addRest(now, len(*hands))
+			}
 		}
 	}
 }

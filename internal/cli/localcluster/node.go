@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,7 +20,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 const (
@@ -139,7 +137,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 func (n *Node) isForgotten(ctx context.Context) bool {
 	self, _ := n.Client.Node(ctx) // one that does not answer has no problems
 	return slices.ContainsFunc(self.Problems, func(p status.Problem) bool {
-		return p.Kind == status.Forgotten && strings.Contains(p.Detail, protocol.ErrForgotten.Error())
+		return p.Kind == status.Forgotten && p.Upstream == ""
 	})
 }
 

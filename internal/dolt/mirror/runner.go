@@ -100,7 +100,7 @@ func (r *Runner) Run(ctx context.Context) {
 	jobs.Go(func() { r.watchSources(ctx) })
 	jobs.Go(func() {
 		for ; ctx.Err() == nil; parallel.Sleep(ctx, time.Hour) {
-			r.removeAbandonedDownloads()
+			r.RemoveAbandonedDownloads(downloadLifetime)
 		}
 	})
 	for ; ctx.Err() == nil; parallel.Sleep(ctx, superviseInterval) {
@@ -196,8 +196,9 @@ func (r *Runner) downloadDir(database string) string {
 	return filepath.Join(r.opts.Dir, hex.EncodeToString(sum[:8]))
 }
 
-// removeAbandonedDownloads frees the downloads of copies that were given up, or that another voter finished.
-func (r *Runner) removeAbandonedDownloads() {
+// RemoveAbandonedDownloads frees the downloads of copies that were given up, or that another voter finished, if they
+// are over an age.
+func (r *Runner) RemoveAbandonedDownloads(age time.Duration) {
 	inUse := make(map[string]bool)
 	r.mu.Lock()
 	for _, j := range r.jobs {
@@ -207,7 +208,7 @@ func (r *Runner) removeAbandonedDownloads() {
 	entries, _ := os.ReadDir(r.opts.Dir) // usually there is none
 	for _, entry := range entries {
 		dir := filepath.Join(r.opts.Dir, entry.Name())
-		if info, err := entry.Info(); err == nil && !inUse[dir] && time.Since(info.ModTime()) > downloadLifetime {
+		if info, err := entry.Info(); err == nil && !inUse[dir] && time.Since(info.ModTime()) > age {
 			if err := os.RemoveAll(dir); err != nil {
 				r.opts.Logger.Warn("cannot remove the download of an interrupted copy", "error", err)
 			}

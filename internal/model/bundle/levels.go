@@ -137,7 +137,7 @@ func (w *levelWalk) descendAll(ctx context.Context, level []*visit) error {
 	if slices.ContainsFunc(level[:min(len(level), worthACore)], func(v *visit) bool { return isMerged(v.item) }) {
 		worthACore = 2
 	}
-	return parallel.InShares(len(level), worthACore, func(first, end int) (err error) {
+	return parallel.InShares(len(level), parallel.Grain(worthACore), func(first, end int) (err error) {
 		d := descents.Get().(*descent)
 		defer descents.Put(d)
 		for _, v := range level[first:end] {

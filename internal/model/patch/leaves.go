@@ -52,7 +52,7 @@ func NameLeaves(patch []byte, made Result) (signposts, leaves []byte, _ error) {
 	if count < leastLeaves {
 		return nil, nil, nil
 	}
-	return p.signpostsWithSize(made.Chunks), appendAddrs(nil, named, made.Chunks), nil
+	return p.signpostsWithSize(made.Chunks, wideSpacing), appendAddrs(nil, named, made.Chunks), nil
 }
 
 func (it *plannedItem) canWait() bool { return len(it.links) == 0 && it.endSource > it.firstSource }

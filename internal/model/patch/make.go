@@ -59,17 +59,15 @@ func MakeAndCheck(ctx context.Context, format chunk.Format, old chunk.Getter, it
 		sealed, err = seal(plain, checkFrame)
 		return err
 	}
-	readBack := func() (err error) {
-		if err = m.check(plain); err == nil {
-			m.Signposts = m.read.signposts(m.Chunks)
-		}
-		return err
-	}
+	readBack := func() error { return m.check(plain) }
 	const worthACore = 200
-	if len(items) < worthACore {
+	if len(items) < parallel.Grain(worthACore) {
 		err = cmp.Or(readBack(), compress())
 	} else {
 		err = parallel.All(readBack, compress)
+	}
+	if err == nil {
+		m.Signposts = m.read.signposts(m.Chunks, len(sealed))
 	}
 	return sealed, m.Result, err
 }
@@ -101,7 +99,7 @@ func (m *maker) make(ctx context.Context, old chunk.Getter) ([]byte, error) {
 	}
 	m.scripts, m.sources = make([]script, count), make([][]Source, count)
 	const worthACore = 10
-	err := parallel.InShares(count, worthACore, func(first, end int) (err error) {
+	err := parallel.InShares(count, parallel.Grain(worthACore), func(first, end int) (err error) {
 		w := newWorkshop(m.format)
 		defer workshops.Put(w)
 		for i := first; i < end && err == nil; i++ {
@@ -183,7 +181,7 @@ func (m *maker) check(patch []byte) error {
 // openParents gives each source that has others in it the bytes that are meant.
 func (m *maker) openParents(read []source, meant []*Source) error {
 	const worthACore = 200
-	return parallel.InShares(len(read), worthACore, func(first, end int) (err error) {
+	return parallel.InShares(len(read), parallel.Grain(worthACore), func(first, end int) (err error) {
 		for i := first; i < end && err == nil; i++ {
 			if read[i].asParent != nil {
 				err = read[i].open(m.format, meant[i].Data)

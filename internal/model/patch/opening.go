@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 )
@@ -14,25 +15,40 @@ import (
 // chunk is given out before it has been hashed. An Opening is safe for concurrent use.
 type Opening struct {
 	*applier
-	// The first batch has the items to which none links. batchOf[i] is the batch of item i.
-	batches []*batch
-	batchOf []int32
-	// latest is the batch that a reader has last had to make, and demands counts those.
-	latest, demands atomic.Int32
+	// A bough is an item with a signpost, and all that are made for its sake. boughs has a place for each item.
+	boughs []bough
+	// latest is the bough that a reader has last had to make, and demanded counts the items of those.
+	latest, demanded atomic.Int32
 	// known finds the items that have a signpost, or have been made.
 	known itemPlaces
 	// finished is what Finish returns.
 	finished func() (Result, error)
 }
 
-// batch is items that link only to each other and to signposts. It has enough of them to fill the lanes of the hash.
-type batch struct {
-	items []int32
-	begun atomic.Bool
-	once  sync.Once
-	err   error
+type bough struct {
+	// head is the item that has the signpost, or atTheTop. next chains its other items, and ends at zero.
+	head, next int32
+	// batch is set in the head, by whoever makes the bough.
+	batch atomic.Pointer[batch]
 }
 
+// atTheTop marks the items that lie under no signpost.
+const atTheTop = -1
+
+// batch is the boughs that are made together. A reader makes only the one that it needs.
+type batch struct {
+	items  []int32
+	unmade sync.WaitGroup
+	err    error
+}
+
+func newBatch() *batch {
+	b := new(batch)
+	b.unmade.Add(1)
+	return b
+}
+
+// A helper takes leastBatch items, which fill the lanes of the hash.
 const leastBatch = 24
 
 // While a reader waits for a batch, a core takes only hastyGroup of its items at a time.
@@ -57,47 +73,74 @@ func Open(format chunk.Format, old chunk.Getter, patch []byte, guide Guide) (*Op
 	if guide.KeepScripts {
 		a.scripts = make([]Script, len(a.items))
 	}
-	if err := cmp.Or(readSignposts(guide.Signposts, a.Chunks), a.readLeaves(guide.Leaves), o.divide()); err != nil {
+	if err := cmp.Or(readSignposts(guide.Signposts, a.Chunks), a.readLeaves(guide.Leaves)); err != nil {
 		return nil, err
 	}
-	o.batches[0].begun.Store(true)
-	return o, o.make(o.batches[0], hastyGroup)
+	top, err := o.divide()
+	if err != nil {
+		return nil, err
+	}
+	o.make(top, parallel.Grain(hastyGroup))
+	return o, top.err
 }
 
-func (o *Opening) divide() error {
-	o.batches, o.batchOf = []*batch{{}}, make([]int32, len(o.items))
+func (o *Opening) divide() (top *batch, _ error) {
+	top, o.boughs = newBatch(), make([]bough, len(o.items))
 	placed := make([]bool, len(o.items))
-	for i := range o.items {
-		if o.keepsScript(int32(i)) { // which takes so little that it goes with its parent
-			o.known.add(int32(i))
-		} else if !o.Chunks[i].Addr.IsZero() {
-			if len(o.batches) == 1 || len(o.batches[len(o.batches)-1].items) >= leastBatch {
-				o.batches = append(o.batches, &batch{items: make([]int32, 0, 2*leastBatch)})
-			}
-			o.known.add(int32(i))
-			o.batchOf[i] = int32(len(o.batches) - 1)
+	for i := range int32(len(o.items)) {
+		own, isNamed := &o.boughs[i], !o.Chunks[i].Addr.IsZero()
+		if isNamed {
+			o.known.add(i)
 		}
-		own := o.batchOf[i]
-		o.batches[own].items = append(o.batches[own].items, int32(i))
+		switch {
+		case isNamed && !o.keepsScript(i): // a script takes so little that it goes with its parent
+			own.head = i
+		case !placed[i] || own.head == atTheTop:
+			own.head, top.items = atTheTop, append(top.items, i)
+		default:
+			own.next, o.boughs[own.head].next = o.boughs[own.head].next, i
+		}
 		for _, link := range o.items[i].links {
-			if placed[link] && o.batchOf[link] != own && o.Chunks[link].Addr.IsZero() {
-				return codec.ErrMalformed
+			if placed[link] && o.boughs[link].head != own.head && o.Chunks[link].Addr.IsZero() {
+				return nil, codec.ErrMalformed
 			}
-			o.batchOf[link], placed[link] = own, true
+			o.boughs[link].head, placed[link] = own.head, true
 		}
 	}
-	return nil
+	return top, nil
 }
 
-func (o *Opening) make(b *batch, groupSize int) error {
-	b.once.Do(func() {
-		b.err = o.makeItems(context.Background(), b.items, groupSize)
-		for _, i := range b.items {
-			if o.Chunks[i].Data != nil {
-				o.known.add(i)
-			}
+// isUnclaimed reports whether an item is the head of a bough that nobody has begun.
+func (o *Opening) isUnclaimed(item int32) bool {
+	return o.boughs[item].head == item && o.boughs[item].batch.Load() == nil
+}
+
+// claim adds a bough to b, unless another batch has it. b must then be made.
+func (o *Opening) claim(b *batch, head int32) bool {
+	if !o.boughs[head].batch.CompareAndSwap(nil, b) {
+		return false
+	}
+	b.items = append(b.items, head)
+	for i := o.boughs[head].next; i != 0; i = o.boughs[i].next {
+		b.items = append(b.items, i)
+	}
+	return true
+}
+
+func (o *Opening) make(b *batch, groupSize int) {
+	defer b.unmade.Done()
+	b.err = o.makeItems(context.Background(), b.items, groupSize)
+	for _, i := range b.items {
+		if o.Chunks[i].Data != nil {
+			o.known.add(i)
 		}
-	})
+	}
+}
+
+// await is for a bough that has been claimed.
+func (o *Opening) await(head int32) error {
+	b := o.boughs[head].batch.Load()
+	b.unmade.Wait()
 	return b.err
 }
 
@@ -111,32 +154,45 @@ func (o *Opening) Get(addr chunk.Addr) ([]byte, Script) {
 	if item < 0 {
 		return nil, nil
 	}
-	b := o.batches[o.batchOf[item]]
-	if b.claim() {
-		o.latest.Store(o.batchOf[item])
-		o.demands.Add(1)
+	if head := o.boughs[item].head; head != atTheTop {
+		o.demand(head)
 	}
-	_ = o.make(b, hastyGroup) // Finish reports it
 	if o.keepsScript(item) {
 		return nil, o.scripts[item]
 	}
 	return o.Chunks[item].Data, nil
 }
 
-// Demands counts the times that Get has had to make chunks. A reader of one row needs about one for each level.
-func (o *Opening) Demands() int { return int(o.demands.Load()) }
+func (o *Opening) demand(head int32) {
+	if o.isUnclaimed(head) {
+		if b := newBatch(); o.claim(b, head) {
+			o.latest.Store(head)
+			o.demanded.Add(int32(len(b.items)))
+			o.make(b, parallel.Grain(hastyGroup))
+		}
+	}
+	_ = o.await(head) // Finish reports it
+}
 
-func (b *batch) claim() bool { return !b.begun.Load() && !b.begun.Swap(true) }
+// Demanded counts the chunks that Get has had to make.
+func (o *Opening) Demanded() int { return int(o.demanded.Load()) }
 
 // Help makes the chunks that nobody has begun, on one core. It goes ahead of the latest reader, who probably reads in the
 // order of the keys. It calls giveWay about every half millisecond.
 func (o *Opening) Help(giveWay func()) {
-	for start, passed := o.latest.Load(), 0; passed < len(o.batches); passed++ {
+	count := int32(len(o.items))
+	for start, passed := o.latest.Load(), int32(0); passed < count; {
 		if latest := o.latest.Load(); latest != start {
 			start, passed = latest, 0
 		}
-		if b := o.batches[(int(start)+passed)%len(o.batches)]; b.claim() {
-			_ = o.make(b, 4*together) // Finish reports it
+		b := newBatch()
+		for ; passed < count && len(b.items) < leastBatch; passed++ {
+			if item := (start + passed) % count; o.isUnclaimed(item) {
+				o.claim(b, item)
+			}
+		}
+		if len(b.items) > 0 {
+			o.make(b, 4*together)
 			giveWay()
 		}
 	}
@@ -146,8 +202,10 @@ func (o *Opening) Help(giveWay func()) {
 // and old is not read again.
 func (o *Opening) Finish() (_ Result, err error) {
 	o.Help(func() {})
-	for _, b := range o.batches {
-		err = cmp.Or(err, o.make(b, together))
+	for i := range int32(len(o.boughs)) {
+		if o.boughs[i].head == i {
+			err = cmp.Or(err, o.await(i))
+		}
 	}
 	if err != nil {
 		return Result{}, err

@@ -69,6 +69,39 @@ func TestAReaderOfAnOpeningMakesLittleBesideItsPath(t *testing.T) {
 	require.Less(t, 5*onePath, counting.hashed.Load())
 }
 
+func TestALongPatchSpendsAFewBytesToSpareItsFirstReader(t *testing.T) {
+	o, edits := newOrigin(t, rows(50_000)), map[string]string{}
+	for old, value := range rows(3000) {
+		edits["new "+old] = value
+	}
+	for i := range 60 {
+		edits[key(1500*i)] = "a new value"
+	}
+	c := o.edit(t, edits)
+	old, packed := c.before(t), c.pack(t)
+	r := codec.NewReader(packed[2:])
+	made, _, signposts := r.Bytes(), r.Byte(), r.Bytes()
+	require.Less(t, len(signposts), len(made)/16)
+
+	for _, pick := range []func(count int) int{func(int) int { return 0 }, func(count int) int { return count - 1 }} {
+		counting := &countingFormat{Format: format}
+		opening, err := bundle.Open(counting, old, packed, reflog.BundleSum{})
+		require.NoError(t, err)
+		levels := 0
+		for addr := c.to; old[addr] == nil; levels++ {
+			data, _ := opening.Get(addr)
+			require.Equal(t, c.all[addr], data)
+			children, _ := format.Children(nil, data)
+			if len(children) == 0 {
+				break
+			}
+			addr = children[pick(len(children))]
+		}
+		require.GreaterOrEqual(t, levels, 2)
+		require.LessOrEqual(t, counting.hashed.Load(), int64(24), "of %d", len(c.made))
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	c := scatter(f, 20_000, 100)
 	r := codec.NewReader(c.pack(f)[2:])

@@ -72,6 +72,8 @@ const (
 	worthAFrame = 256
 	// Frames are compressed side by side. One of longestFrame takes about 0.3 ms.
 	longestFrame = 48 << 10
+	// A body under worthCores is compressed before a helper would arrive.
+	worthCores = 8 << 10
 )
 
 // The options of this and of an encoder are constant and valid, so neither constructor fails.
@@ -129,10 +131,17 @@ func seal(plain []byte, check func(frame, content []byte) error) ([]byte, error)
 		frames, body = appendPieces(frames, body[:len(body)-len(bytes)]), bytes
 	}
 	frames = appendPieces(frames, body)
-	err = parallel.EachInBulk(len(frames), func(i int) error {
-		content := frames[i]
-		frames[i] = compress(content)
-		return check(frames[i], content)
+	framesPerCore := 1
+	if len(plain) < parallel.Grain(worthCores) {
+		framesPerCore = len(frames)
+	}
+	err = parallel.InShares(len(frames), framesPerCore, func(first, end int) (err error) {
+		for i := first; i < end && err == nil; i++ {
+			content := frames[i]
+			frames[i] = compress(content)
+			err = check(frames[i], content)
+		}
+		return err
 	})
 	return slices.Concat(slices.Insert(frames, 0, binary.AppendUvarint(nil, uint64(len(plain)-1)))...), err
 }

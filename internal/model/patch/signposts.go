@@ -13,28 +13,43 @@ import (
 //
 //	signposts  nothing  |  bytes-of-all-chunks (count-of-items-passed-over address(20))...
 
+// spacing says which items get a signpost, by how many are made for their sake.
+type spacing struct {
+	// An item that needs over mostNeeded others gets signposts for its heaviest children, if they stand for leastSpared.
+	// One that stands for half as many gets one in any case.
+	mostNeeded, leastSpared int
+}
+
+// A signpost takes as long on a link of 100 Mbit/s as a tenth of a chunk takes to make, so the first reader gains by a close
+// spacing. But it has the bytes of four edits. So a patch gets the closest that adds at most a signpostsPart of its length,
+// or else the wide one. journal/the-first-reader-makes-less.md has the measurements.
+var (
+	closeSpacings = []spacing{{8, 1}, {12, 1}, {16, 1}, {24, 1}}
+	wideSpacing   = spacing{32, 2}
+)
+
 const (
-	// An item that needs over mostNeeded others gets signposts for its heaviest children.
-	mostNeeded = 32
-	// A signpost takes as long on a link of 100 Mbit/s as a sixth of a chunk takes to make. But it has the bytes of four
-	// edits, so it must stand for leastSpared items.
-	leastSpared = 2
-	// An item that stands for alwaysSpared gets one in any case.
-	alwaysSpared = 16
+	signpostsPart = 24
 	// A few chunks of up to mostUndeclared need no word of their size.
 	mostUndeclared = 256 << 10
 )
 
-// signposts returns those for the plan's chunks. A patch of few and small ones has none.
-func (p *plan) signposts(chunks []chunk.Chunk) []byte {
-	if len(chunks) <= mostNeeded && sizeOf(chunks) <= mostUndeclared {
+// signposts returns those for the plan's chunks, whose patch has a length. A patch of few and small ones has none.
+func (p *plan) signposts(chunks []chunk.Chunk, length int) []byte {
+	if len(chunks) <= wideSpacing.mostNeeded && sizeOf(chunks) <= mostUndeclared {
 		return nil
 	}
-	return p.signpostsWithSize(chunks)
+	wide := p.signpostsWithSize(chunks, wideSpacing)
+	for _, spacing := range closeSpacings {
+		if list := p.signpostsWithSize(chunks, spacing); len(list) <= len(wide)+length/signpostsPart {
+			return list
+		}
+	}
+	return wide
 }
 
-func (p *plan) signpostsWithSize(chunks []chunk.Chunk) []byte {
-	return appendAddrs(binary.AppendUvarint(nil, uint64(sizeOf(chunks))), p.chooseSignposts(), chunks)
+func (p *plan) signpostsWithSize(chunks []chunk.Chunk, s spacing) []byte {
+	return appendAddrs(binary.AppendUvarint(nil, uint64(sizeOf(chunks))), p.chooseSignposts(s), chunks)
 }
 
 func sizeOf(chunks []chunk.Chunk) (size int) {
@@ -60,7 +75,7 @@ func DeclaredSize(signposts []byte) int {
 	return int(min(codec.NewReader(signposts).Uvarint(), MaxSize))
 }
 
-func (p *plan) chooseSignposts() []bool {
+func (p *plan) chooseSignposts(s spacing) []bool {
 	// An item with two parents always has one, so that each item is made for one parent at most.
 	chosen, parents := make([]bool, len(p.items)), make([]int32, len(p.items))
 	for i := range p.items {
@@ -77,14 +92,14 @@ func (p *plan) chooseSignposts() []bool {
 	for i := len(p.items) - 1; i >= 0; i-- {
 		children, weights[i] = children[:0], 1
 		for _, link := range p.items[i].links {
-			if chosen[link] = chosen[link] || weights[link] >= alwaysSpared; !chosen[link] && !p.items[link].isNamedLeaf {
+			if chosen[link] = chosen[link] || weights[link] >= s.mostNeeded/2; !chosen[link] && !p.items[link].isNamedLeaf {
 				children, weights[i] = append(children, link), weights[i]+weights[link]
 			}
 		}
-		if weights[i] > mostNeeded {
+		if weights[i] > s.mostNeeded {
 			slices.SortStableFunc(children, func(a, b int32) int { return weights[b] - weights[a] })
 		}
-		for n := 0; n < len(children) && weights[i] > mostNeeded && weights[children[n]] >= leastSpared; n++ {
+		for n := 0; n < len(children) && weights[i] > s.mostNeeded && weights[children[n]] >= s.leastSpared; n++ {
 			chosen[children[n]], weights[i] = true, weights[i]-weights[children[n]]
 		}
 	}

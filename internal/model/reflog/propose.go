@@ -83,8 +83,7 @@ type Proposal struct {
 	Updates  []Update
 	Guards   []Guard
 	// Merged, unless it is zero, is a commit that the ref of a guard reaches. Only the voter that packs the chunks knows it.
-	Merged chunk.Addr
-	// Watches are left out while a voter runs a release that does not know them.
+	Merged  chunk.Addr
 	Watches []Watch
 	// NoTombstoneSince, if not zero, refuses a create when any ref was deleted after that position. Deleted names are
 	// not remembered, so a writer that must not revive one reads the log up to a position and names that position here.

@@ -13,8 +13,8 @@ type Archive struct {
 	Since time.Time       `json:"since,omitzero"`
 	// Skipped are the latest stretches, at most MaxSkipped, that it lacks.
 	Skipped []Skip `json:"skipped,omitempty"`
-	// Unbroken is the position after which it has every entry. It is nil from an earlier release.
-	Unbroken *reflog.Position `json:"unbroken,omitempty"`
+	// Unbroken is the position after which it has every entry.
+	Unbroken reflog.Position `json:"unbroken"`
 }
 
 // MaxSkipped bounds Archive.Skipped.

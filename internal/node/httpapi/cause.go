@@ -77,9 +77,8 @@ func (c census) nameOf(u status.Upstream) string {
 
 func (c census) nameUpstream(f *Finding, member status.Member) {
 	for _, u := range member.Upstreams {
-		before, after, found := strings.Cut(f.Detail, " "+u.Address+":")
-		if name := c.nameOf(u); found && name != "" {
-			f.Cause, f.Detail = name, fmt.Sprintf("%s %s (%s):%s", before, name, u.Address, after)
+		if name := c.nameOf(u); f.Upstream != "" && u.Address == f.Upstream && name != "" {
+			f.Cause, f.Detail = name, strings.Replace(f.Detail, " "+u.Address+":", " "+name+" ("+u.Address+"):", 1)
 			return
 		}
 	}

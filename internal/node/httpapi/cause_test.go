@@ -31,7 +31,7 @@ func TestFindingsNameTheNodeToMend(t *testing.T) {
 	add("long-dead", "lower", time.Hour, status.Ready)
 	add("starved", "lower", 0, status.Stale)
 	add("moved", "upper", 0, status.Ready,
-		status.Problem{Kind: status.Unreachable, Detail: "moved cannot follow upper:1: refused"})
+		status.Problem{Kind: status.Unreachable, Upstream: "upper:1", Detail: "moved cannot follow upper:1: refused"})
 	add("ring-a", "ring-b", 0, status.Stale)
 	add("ring-b", "ring-a", 0, status.Stale)
 

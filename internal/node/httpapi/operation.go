@@ -58,7 +58,7 @@ func runOperation[Result any](
 			return err
 		})
 		if err != nil {
-			last <- step[Result]{Error: err.Error()}
+			last <- step[Result]{Error: err.Error(), Code: codeOf(err)}
 		} else {
 			last <- step[Result]{Result: &result}
 		}
@@ -109,7 +109,7 @@ func awaitResult[Result any](lines *json.Decoder, progress func(Progress)) (resu
 		case err != nil:
 			return result, fmt.Errorf("the node's answer broke off, so the outcome is unknown: %w", err)
 		case s.Error != "":
-			return result, errors.New(s.Error)
+			return result, &operationError{message: s.Error, code: s.Code}
 		case s.Result != nil:
 			return *s.Result, nil
 		case s.Progress != nil && progress != nil:

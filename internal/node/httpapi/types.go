@@ -239,4 +239,6 @@ type step[Result any] struct {
 	Progress *Progress `json:"progress,omitempty"`
 	Result   *Result   `json:"result,omitempty"`
 	Error    string    `json:"error,omitempty"`
+	// Code goes with an Error that a command acts on.
+	Code errorCode `json:"code,omitempty"`
 }

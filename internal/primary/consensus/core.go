@@ -355,7 +355,8 @@ func (c *Core) route(m *pb.Message) {
 		c.disk.append(m.Entries)
 		for _, response := range m.Responses {
 			// Raft's storage is the log in memory, and Raft applies only what it has been told is there.
-			if kind := response.GetType(); kind == pb.MsgStorageAppendResp || kind == pb.MsgAppResp && response.GetReject() {
+			isRejection := response.GetType() == pb.MsgAppResp && response.GetReject()
+			if response.GetType() == pb.MsgStorageAppendResp || isRejection || c.disk.mayOvertake(response, c.state, c.now) {
 				c.deliver(response)
 			} else {
 				c.disk.hold(response)
@@ -465,6 +466,9 @@ type Status struct {
 	Unvouched []string
 	// Old is set while the voter's log is behind Config.Saved.
 	Old bool
+	// DiskHangs is set while one write of the log has taken seconds, and is not just as slow as earlier ones. The voter may
+	// keep up nonetheless.
+	DiskHangs bool
 	// Cut lists the voters that have for some time been reached only by way of another. A link that is merely late is
 	// not cut, though Raft's messages may go round it.
 	Cut []string
@@ -475,7 +479,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.routes.nextHop(c.leader), Cut: c.routes.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
-		Old: c.log.last().Before(c.recovery.saved), Last: c.log.last(),
+		Old: c.log.last().Before(c.recovery.saved), Last: c.log.last(), DiskHangs: c.disk.isStuck(c.now),
 	}
 	s.Saved.Index = min(c.disk.logged, max(c.state.Commit, s.Applied.Index), s.Last.Index)
 	s.Saved.Term, _ = c.log.term(s.Saved.Index) // only what is settled is compacted

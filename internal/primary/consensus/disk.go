@@ -13,6 +13,9 @@ import (
 // stallTicks is how long the disk or the state machine may be busy with one job before the voter avoids leading.
 const stallTicks = 40
 
+// stuckTicks is how long a write of even the slowest disk may take before that counts as stuck.
+const stuckTicks = 5 * stallTicks
+
 // diskQueue makes one write of all that arrives during the write before it.
 type diskQueue struct {
 	// saved is the state in the latest write. sound says that a write with State.Sound has finished.
@@ -27,6 +30,8 @@ type diskQueue struct {
 	since             ticks
 	// slowness is the whole ticks that the slowest of the latest writes took, up to stallTicks.
 	slowness ticks
+	// longest is what the slowest write took that has ever ended.
+	longest ticks
 	// full is set while the voter sits out for want of room, and failing while the host tries a write again.
 	full, failing bool
 	// allowed is the bytes of entries that may still come, if the host has limited those.
@@ -55,6 +60,16 @@ func (d *diskQueue) hold(m *pb.Message) {
 
 func isAck(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
 
+func isAckToLeader(m *pb.Message, state State) bool {
+	return isAck(m) && m.GetTerm() == state.Term && m.GetTo() != m.GetFrom()
+}
+
+// mayOvertake reports whether a message need not wait for a slow disk, since all that it acknowledges is committed. It may
+// answer a probe, and the leader sends nothing more until then.
+func (d *diskQueue) mayOvertake(m *pb.Message, state State, now ticks) bool {
+	return d.delay(now) > 0 && isAckToLeader(m, state) && m.GetIndex() <= state.Commit
+}
+
 // holdsVote reports whether a vote, or a request for votes, waits for the disk.
 func (d *diskQueue) holdsVote() bool {
 	return slices.ContainsFunc(slices.Concat(d.inFlight, d.waiting), func(m *pb.Message) bool {
@@ -71,7 +86,7 @@ func (d *diskQueue) earlyAck(state State, acked Point, now ticks) *pb.Message {
 	for _, held := range [...][]*pb.Message{d.waiting, d.inFlight} {
 		for _, m := range slices.Backward(held) {
 			committed := Point{Term: state.Term, Index: min(m.GetIndex(), state.Commit)}
-			if isAck(m) && m.GetTerm() == state.Term && m.GetTo() != m.GetFrom() && acked.Before(committed) {
+			if isAckToLeader(m, state) && acked.Before(committed) {
 				return &pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: new(committed.Index)}
 			}
 		}
@@ -89,6 +104,11 @@ func (d *diskQueue) delay(now ticks) ticks {
 
 // hangs reports whether the write in progress has taken longer than a span.
 func (d *diskQueue) hangs(span, now ticks) bool { return d.busy && now-d.since > span }
+
+// isStuck tells a disk that has stopped from one that is known to be slow, whose voter can still finish its work.
+func (d *diskQueue) isStuck(now ticks) bool {
+	return d.hangs(min(max(stallTicks, 2*d.longest), stuckTicks), now)
+}
 
 func (d *diskQueue) isStalled(now ticks) bool { return d.full || d.hangs(stallTicks, now) }
 
@@ -137,6 +157,7 @@ func (c *Core) Written() {
 	d := &c.disk
 	messages := d.inFlight
 	d.slowness = max(d.slowness*3/4, min(c.now-d.since-1, stallTicks))
+	d.longest = max(d.longest, c.now-d.since)
 	d.logged, d.sound = max(d.logged, d.logging), d.saved.Sound
 	d.inFlight, d.busy, d.failing = nil, false, false
 	c.keepNote(c.notes.saving)

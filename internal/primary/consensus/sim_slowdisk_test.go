@@ -48,6 +48,19 @@ func TestAVoterWhoseDiskHangsKeepsUp(t *testing.T) {
 	}
 }
 
+// An append that overtakes another is rejected, and the leader then probes.
+func TestAVoterWhoseDiskHangsAnswersAProbe(t *testing.T) {
+	for seed := range uint64(10) {
+		w := electedWorld(seed, scenario{keepsLog: true})
+		slow := w.others(w.leader())[0]
+		slow.slowSync = time.Hour
+		for range 100 {
+			swap := slow.swap(false)
+			require.True(t, w.runUntil(time.Second, func() bool { return swap.done }), w.describe())
+		}
+	}
+}
+
 func TestAVoterTakesOnlySoMuchThatItsDiskLacks(t *testing.T) {
 	w := electedWorld(0, scenario{filler: maxBacklog / 16, keepsLog: true})
 	leader := w.leader()

@@ -60,7 +60,7 @@ type file struct {
 	Milestone
 	// Checksum is nil in the files of earlier releases.
 	Checksum *uint64
-	// Waived is outside the checksum, which earlier releases test too. A damaged name only makes `wait` count one more.
+	// Waived is outside the checksum, so that files of every release pass it. A damaged name only makes `wait` count one more.
 	Waived []string `json:",omitempty"`
 }
 

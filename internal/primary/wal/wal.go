@@ -22,9 +22,11 @@ const (
 
 	suffix       = ".raft"
 	recycledName = "spare"
+	// emptyName is the next segment's until its header is durable, if there is no recycled file.
+	emptyName = "next"
 )
 
-// Log is a directory of segments. Append and Close are for one goroutine; Tidy and CheckFiles may run beside them.
+// Log is a directory of segments. Append, Erase and Close are for one goroutine; Tidy and CheckFiles may run beside them.
 type Log struct {
 	fs  disk.FS
 	dir string
@@ -35,6 +37,8 @@ type Log struct {
 	offset   int64
 	sequence uint64
 	buffer   []byte
+	// restating is what Erase has yet to append. After a failure that comes before any other record.
+	restating []consensus.Record
 
 	// tidying is held while segments are dropped, and is taken before mu, which is held across no sync.
 	tidying  parallel.SlowLock
@@ -101,6 +105,13 @@ func (l *Log) wrote(sequence uint64, size int, r consensus.Record) {
 
 // Append makes r durable. After a failure it may be called again, but only with the same record.
 func (l *Log) Append(r consensus.Record) error {
+	if err := l.restate(); err != nil {
+		return err
+	}
+	return l.append(r)
+}
+
+func (l *Log) append(r consensus.Record) error {
 	l.buffer = appendFrame(l.buffer[:0], l.salt, l.sequence+1, r)
 	if l.file == nil || l.offset > int64(headerSize) && l.offset+int64(len(l.buffer)) > SegmentSize {
 		if err := l.checkLast(); err != nil {
@@ -173,7 +184,7 @@ func (l *Log) startSegment() error {
 			return err
 		}
 	}
-	source := filepath.Join(l.dir, "next")
+	source := filepath.Join(l.dir, emptyName)
 	if recycles {
 		source = filepath.Join(l.dir, recycledName)
 	}

@@ -47,6 +47,10 @@ func same(a, b consensus.Record, after uint64) bool {
 
 // Any operation may fail, and the power may go in the middle of one, keeping any part of what was not synced.
 func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
+	runThroughFaults(t, (*Log).Tidy)
+}
+
+func runThroughFaults(t *testing.T, compact func(log *Log, index uint64) error) {
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		disk := vfs.NewCrashableMem()
@@ -84,7 +88,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 				next += uint64(len(pending.Entries))
 				if random.IntN(3) == 0 {
 					compacted = max(compacted, next-min(next, 8))
-					_ = log.Tidy(compacted)
+					_ = compact(log, compacted)
 				}
 			}
 			// The last record was never acknowledged, so it may have got there or not.

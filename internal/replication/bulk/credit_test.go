@@ -12,15 +12,23 @@ type proxiedLink struct {
 	credit
 	now, busyUntil time.Time
 	acks           []proxiedAck
+	// callersClock shows a time as the caller sees it, and serverRuns says whether the server has a CPU.
+	callersClock func(time.Time) time.Duration
+	serverRuns   func(time.Time) bool
 }
 
 type proxiedAck struct {
-	due   time.Time
-	total uint64
+	due time.Time
+	receipt
 }
 
 func newProxiedLink() *proxiedLink {
-	return &proxiedLink{credit: credit{size: firstCredit}, now: time.Unix(1, 0), busyUntil: time.Unix(1, 0)}
+	began := time.Unix(1, 0)
+	return &proxiedLink{
+		credit: credit{size: firstCredit}, now: began, busyUntil: began,
+		callersClock: func(now time.Time) time.Duration { return now.Sub(began) },
+		serverRuns:   func(time.Time) bool { return true },
+	}
 }
 
 // run sends all that the credit allows. It returns the share of the link that was used, and the longest queue in the
@@ -29,14 +37,17 @@ func (l *proxiedLink) run(duration, trip time.Duration, bytesPerSecond float64) 
 	const tcpTrip = 50 * time.Microsecond
 	before := l.read
 	for end := l.now.Add(duration); l.now.Before(end); l.now = l.now.Add(time.Millisecond) {
+		if !l.serverRuns(l.now) {
+			continue
+		}
 		for ; len(l.acks) > 0 && !l.acks[0].due.After(l.now); l.acks = l.acks[1:] {
-			l.acknowledge(l.now, l.acks[0].total, tcpTrip, leastQueue)
+			l.acknowledge(l.now, l.acks[0].receipt, tcpTrip, leastQueue)
 		}
 		for l.left() > 0 {
 			l.spend(l.now, minSegment)
 			wait := max(0, l.busyUntil.Sub(l.now)) + time.Duration(minSegment/bytesPerSecond*1e9)
 			l.busyUntil = l.now.Add(wait)
-			l.acks = append(l.acks, proxiedAck{l.busyUntil.Add(trip), l.sent})
+			l.acks = append(l.acks, proxiedAck{l.busyUntil.Add(trip), receipt{l.sent, l.callersClock(l.busyUntil.Add(trip / 2))}})
 		}
 		if end.Sub(l.now) < duration/2 {
 			queue = max(queue, l.busyUntil.Sub(l.now))
@@ -87,7 +98,35 @@ func TestASegmentThatWaitedForALostPacketCostsNoCredit(t *testing.T) {
 		if lost {
 			c.lossAt = now.Add(trip)
 		}
-		c.acknowledge(now.Add(20*trip), c.sent, trip, leastQueue)
+		c.acknowledge(now.Add(20*trip), receipt{total: c.sent}, trip, leastQueue)
 		assert.Equal(t, lost, c.size == 1<<20)
+	}
+}
+
+func TestAServerThatWaitsForACPUKeepsItsCredit(t *testing.T) {
+	const trip, bytesPerSecond = time.Millisecond, 10e6
+	link := newProxiedLink()
+	link.run(time.Second, trip, bytesPerSecond)
+	before := link.size
+	link.serverRuns = func(now time.Time) bool { return now.UnixMilli()%400 < 3 }
+	_, queue := link.run(20*time.Second, trip, bytesPerSecond)
+	assert.Greater(t, link.size, before/2)
+	assert.Less(t, queue, tripsUnread*trip+60*time.Millisecond)
+}
+
+func TestAWrongClockAtTheCallerDoesNotFillTheBuffers(t *testing.T) {
+	const trip, bytesPerSecond = time.Millisecond, 200e3
+	for name, clock := range map[string]func(time.Duration) time.Duration{
+		"slow":   func(d time.Duration) time.Duration { return d - d/2000 },
+		"fast":   func(d time.Duration) time.Duration { return d + d/2000 },
+		"leaps":  func(d time.Duration) time.Duration { return d + 60*d.Truncate(time.Minute) },
+		"pauses": func(d time.Duration) time.Duration { return d - min(max(d-time.Minute, 0), 100*time.Millisecond) },
+	} {
+		link := newProxiedLink()
+		right := link.callersClock
+		link.callersClock = func(now time.Time) time.Duration { return clock(right(now)) }
+		used, queue := link.run(10*time.Minute, trip, bytesPerSecond)
+		assert.Greater(t, used, 0.95, name)
+		assert.Less(t, queue, tripsUnread*trip+60*time.Millisecond, name)
 	}
 }

@@ -2,6 +2,7 @@ package follower_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -246,6 +247,11 @@ func TestARelaysOwnRulesHideNoForgetting(t *testing.T) {
 	leaf.Reconfigure(settings(liar, o.address))
 	o.steer(func(r *protocol.Route) { r.Rules.Forgotten = []string{"meddler"} })
 	eventually(t, func() bool { return leaf.has(status.Forgotten) }, "the leaf shuns the forgotten relay")
+	eventually(t, func() bool {
+		return slices.ContainsFunc(leaf.Status().Problems, func(p status.Problem) bool {
+			return p.Kind == status.Forgotten && p.Upstream == liar
+		})
+	}, "its finding is about the relay, and not itself")
 }
 
 func TestTheTimeOfASnapshotIsThePrimaries(t *testing.T) {

@@ -174,7 +174,8 @@ func (l *link) problem(err error) status.Problem {
 		return status.Problem{Kind: status.Foreign, Detail: detail}
 	}
 	if forgotten, ok := errors.AsType[forgottenUpstreamError](err); ok {
-		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream", self, forgotten)}
+		detail := fmt.Sprintf("%s lists %v, as an upstream", self, forgotten)
+		return status.Problem{Kind: status.Forgotten, Upstream: l.address, Detail: detail}
 	}
 	if errors.Is(err, errForged) {
 		return status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
@@ -184,7 +185,7 @@ func (l *link) problem(err error) status.Problem {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}
 	}
 	detail := fmt.Sprintf("%s cannot follow %s: %v", self, l.address, rootCause(err))
-	return status.Problem{Kind: status.Unreachable, Detail: detail}
+	return status.Problem{Kind: status.Unreachable, Upstream: l.address, Detail: detail}
 }
 
 // rootCause returns the innermost error. The outer ones name a port or a file that differs at each attempt, so one

@@ -224,6 +224,9 @@ func TestForgottenNodeIsShutOut(t *testing.T) {
 	leaf.requireCurrent()
 	o.steer(func(r *protocol.Route) { r.Rules.Forgotten = []string{"leaf"} })
 	eventually(t, func() bool { return leaf.has(status.Forgotten) }, "the leaf is refused")
+	for _, problem := range leaf.Status().Problems {
+		require.False(t, problem.Kind == status.Forgotten && problem.Upstream != "", "no upstream was forgotten")
+	}
 	o.create("b", 1)
 	relay.requireCurrent()
 	require.Zero(t, leaf.store.Head().Position)

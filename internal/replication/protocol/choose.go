@@ -103,6 +103,10 @@ func (f *Follower) chooseParent() {
 	case currentUse == useless:
 		f.follow(nil)
 	case rivalUse < currentUse || f.jobs[Snapshot].running:
+	case f.sitsOut():
+		if !current.listed() && rival.listed() && f.isSteady(rival) {
+			f.follow(rival)
+		}
 	case f.bearsWith(rival):
 		if f.mayMeetAt(rival) {
 			f.follow(rival)
@@ -198,8 +202,13 @@ func (f *Follower) follow(u *upstream) {
 	if (f.parentHasBacklog() || f.parent.unread > longMessage) && f.parent.fork == "" {
 		f.host.HangUp(f.parent.address) // its sockets may hold megabytes that the new parent will send too
 	}
-	if p := f.parent.upstream; p != nil && !f.isSound(p) && f.host.IsShipping(p.address) {
-		f.shippersLeft++
+	if p := f.parent.upstream; p != nil && !f.isSound(p) {
+		if f.host.IsShipping(p.address) {
+			f.shippersLeft++
+		}
+		if u != nil && u.routed(f.now) {
+			f.letDowns = f.letDowns.with(p.address, f.now)
+		}
 	}
 	f.changes++
 	// It cannot have sent anything yet. A node that took that for idleness would ask one upstream after another for the

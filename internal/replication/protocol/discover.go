@@ -56,7 +56,7 @@ type needs struct {
 	// wantedFeeds includes the parent.
 	wantedFeeds int
 	rules       *Rules
-	// mayDial is false without the setting, and for a node that has stopped for good.
+	// mayDial is false without the setting, for a node that has stopped for good, and for one that sits out a slow time.
 	mayDial            bool
 	isEmpty, hasProofs bool
 }

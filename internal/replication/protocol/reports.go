@@ -147,7 +147,7 @@ func (r *Report) size() int {
 		size += len(name) + 8
 	}
 	for _, problem := range node.Problems {
-		size += len(problem.Kind) + len(problem.Detail)
+		size += len(problem.Kind) + len(problem.Detail) + len(problem.Upstream)
 	}
 	return size
 }

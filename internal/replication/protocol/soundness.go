@@ -147,6 +147,9 @@ func (f *Follower) watchParent() {
 	if f.now-p.since > longestAvoided && !f.parentHasBacklog() {
 		f.busyParentsLeft, f.shippersLeft = 0, 0
 	}
+	if f.now-max(p.unsoundAt, p.since) >= calmAfter {
+		f.letDowns = nil
+	}
 	if f.parentHasBacklog() || f.now-p.unsoundAt < steadyFor {
 		p.strainedAt = f.now
 	} else if f.changes > 0 && f.now-max(p.strainedAt, p.since) >= steadyFor {

@@ -88,7 +88,7 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 		mayPass := u.failure.Kind == status.Unreachable && now-u.downAt < unreachableAfter
 		return u.failure, u.failure.Kind != "" && !mayPass
 	case now-u.heardAt >= unreachableAfter:
-		return status.Problem{Kind: status.Unreachable, Detail: fmt.Sprintf(
+		return status.Problem{Kind: status.Unreachable, Upstream: u.address, Detail: fmt.Sprintf(
 			"%s cannot follow %s: it has sent nothing lately", self, u.address)}, true
 	case u.fork != "":
 		return status.Problem{Kind: status.Fork, Detail: u.fork}, true
@@ -108,7 +108,7 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 			"%s is %d hops below a primary, and the limit is %d; give it an upstream that is nearer to the primaries",
 			self, len(u.offer.Route.Path), MaxHops)}, true
 	case f.rules.Forgets(u.name):
-		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf(
+		return status.Problem{Kind: status.Forgotten, Upstream: u.address, Detail: fmt.Sprintf(
 			"%s lists %s, which was forgotten, as an upstream", self, u.name)}, true
 	}
 	return problem, false

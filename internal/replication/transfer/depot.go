@@ -222,11 +222,16 @@ func (x *Exchange) sweepRegularly() {
 	}
 }
 
-// MakeRoom drops the shipments that are kept only in case another node asks.
-func (x *Exchange) MakeRoom() { x.sweep(true) }
+// MakeRoom drops the shipments that are kept only in case another node asks. A pass that begins afterwards finds no
+// lease of theirs.
+func (x *Exchange) MakeRoom() {
+	for _, u := range x.sweep(true) {
+		<-u.ended
+	}
+}
 
-// sweep drops what is no longer needed.
-func (x *Exchange) sweep(diskIsFull bool) {
+// sweep drops what is no longer needed. It returns the unloadings that have only to give up their chunks.
+func (x *Exchange) sweep(diskIsFull bool) (ending []*unloading) {
 	d, room := &x.depot, min(keptBytes, x.store.Room().Spare/keptShare)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -265,5 +270,9 @@ func (x *Exchange) sweep(diskIsFull bool) {
 			s.drop()
 			delete(d.shipments, s.ID)
 		}
+		if u := s.unloading; u != nil && u.life.Err() != nil && parallel.IsClosed(u.done) {
+			ending = append(ending, u)
+		}
 	}
+	return ending
 }

@@ -61,3 +61,30 @@ func TestKeptShipmentsGiveWayToData(t *testing.T) {
 	fs.free.Store(uint64(4 * s.spool.extent().size))
 	require.False(t, isKept())
 }
+
+func TestAPassAfterMakeRoomTakesTheChunksOfIdleShipments(t *testing.T) {
+	t.Parallel()
+	f := newFamily(t)
+	f.commit = f.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 3, LeafSize: 100})
+	receiver := f.exchange("receiver", status.Relay, "")
+	updates := []reflog.Update{{Name: "b", Target: f.commit.Root}}
+	for round := range uint64(50) {
+		notice := bundle.Notice{Reference: bundle.Reference{ID: 1<<63 + round}}
+		origin := f.upstream.Ship(notice)
+		require.NoError(t, origin.Pack(t.Context(), bundletest.Commit(f.graph, updates, f.commit.Chunks)))
+		taken := receiver.Receive(notice, f.uplink.Addr())
+		taken.Release()
+		require.Eventually(t, func() bool {
+			receiver.depot.mu.Lock()
+			defer receiver.depot.mu.Unlock()
+			return taken.holds == 0
+		}, time.Minute, time.Millisecond)
+		origin.Release()
+		require.NoError(t, taken.unloading.err)
+
+		receiver.MakeRoom()
+		collected, err := receiver.store.Collect(t.Context(), store.CollectOptions{Full: true, Hurry: true})
+		require.NoError(t, err)
+		require.EqualValues(t, len(f.commit.Chunks), collected.ChunksRemoved, "round %d", round)
+	}
+}

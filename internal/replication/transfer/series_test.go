@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -68,6 +69,7 @@ func (f meteredFile) Write(p []byte) (int, error) {
 type longCopy struct {
 	*family
 	head  chunk.Addr
+	entry store.Record
 	size  int
 	fills []chan error
 }
@@ -83,7 +85,7 @@ func newLongCopy(t *testing.T, shape chunktest.Shape, edits int) *longCopy {
 	}
 	record := c.branchAt("b", commit)
 	require.NoError(t, c.upstream.store.Sync(t.Context()))
-	c.head = commit.Root
+	c.head, c.entry = commit.Root, record
 	for _, made := range commit.Chunks {
 		c.size += len(chunk.Pack(made.Data))
 	}
@@ -291,6 +293,24 @@ func TestALongCopyIsShared(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAReplicaThatStartsLateJoinsTheSharedCopy(t *testing.T) {
+	LimitCopies(t, testVolume)
+	c := newLongCopy(t, chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 8000}, 700)
+	c.advance(keptVolumes + 1)
+	listener, door := c.listen()
+	c.entrances = append(c.entrances, entrance{listener, door})
+	c.add(nil)
+	late := c.replicas[familySize]
+	require.NoError(t, late.store.Apply(t.Context(), store.Batch{Record: c.entry, MayLack: true}))
+	c.fills = append(c.fills, c.fill(late.Exchange))
+	c.goOn()
+	copies := c.finish()
+	require.Less(t, copies, familySize/2.0)
+	knownbug.Open(t, "late-replica-takes-its-own-copy", "a copy of its own", func(t require.TestingT) {
+		require.Less(t, copies, 1.6, "it has missed under a quarter, and takes a copy of its own")
+	})
 }
 
 func TestACopyPassesThroughAnUpstreamWithRoomForFewVolumes(t *testing.T) {

@@ -33,6 +33,8 @@ type unloading struct {
 	done  chan struct{}
 	roots []chunk.Addr
 	err   error
+	// ended is closed once it keeps no chunk any more.
+	ended chan struct{}
 }
 
 // Unloaded is closed once the shipment has brought all that it will.
@@ -49,10 +51,11 @@ func (s *Shipment) Roots() ([]chunk.Addr, error) {
 
 // startUnloading is called under the depot's lock. The unloading holds the shipment until it is done.
 func (s *Shipment) startUnloading() *unloading {
-	u := &unloading{done: make(chan struct{})}
+	u := &unloading{done: make(chan struct{}), ended: make(chan struct{})}
 	u.life, u.letGo = context.WithCancel(s.life)
 	s.holds++
 	s.x.spawn(func() {
+		defer close(u.ended)
 		stage := s.x.store.NewStage()
 		defer stage.Close()
 		var lease *store.Lease

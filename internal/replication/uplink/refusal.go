@@ -81,7 +81,7 @@ func refusalOf(err error) *refusal {
 
 func (r *refusal) Error() string { return r.Message }
 
-// Unwrap leaves out the codes of a later release.
+// Unwrap leaves out unknown codes.
 func (r *refusal) Unwrap() (causes []error) {
 	for _, c := range r.Codes {
 		if sentinel, known := sentinels[c]; known {

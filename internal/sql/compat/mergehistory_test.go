@@ -131,7 +131,7 @@ func TestASquashNamesOnlyADropThatStillCounts(t *testing.T) {
 	}{
 		{work: steps(fill), message: "Migrate"},
 		{work: steps(dropNote, "CALL dolt_revert('HEAD')", fill), message: "Migrate"},
-		{work: steps(addMemo, "ALTER TABLE t DROP memo", addMemo), message: "Migrate"},
+		{work: steps(addMemo, "ALTER TABLE t DROP memo", addMemo), message: "Migrate\n\nAdded and dropped: column \"memo\" of table \"t\""},
 		{work: steps(dropNote, addNote, fill), after: steps("CALL dolt_revert('HEAD')"), message: named},
 	} {
 		conn := server.Fresh(t)

@@ -82,6 +82,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		extension("fulltext"),
 		functions.Greatest(),
 		tabledef.HiddenChecks(),
+		syntax.IDKey(),
 		planning.IndexOrder(),
 		planning.JoinRows(),
 		execution.JSONTable(),

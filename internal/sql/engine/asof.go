@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	builtin "github.com/dolthub/go-mysql-server/sql/expression/function"
 
+	"github.com/relaychain/relaychain/internal/sql/engine/cmdline"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -27,7 +28,7 @@ func (d database) openAsOf(ctx *sql.Context, asOf any) (*vcs.Checkout, error) {
 				return d.openAt(ctx, instant)
 			}
 		}
-		if clock, isTime := parseTime(asOf); isTime {
+		if clock, isTime := cmdline.ParseTime(asOf); isTime {
 			return d.openAtClockTime(ctx, clock)
 		}
 		return nil, err
@@ -59,13 +60,4 @@ func (d database) openAt(ctx *sql.Context, instant time.Time) (*vcs.Checkout, er
 		return nil, err
 	}
 	return tx.OpenCommit(ctx, head.Database, then)
-}
-
-func parseTime(text string) (time.Time, bool) {
-	for _, layout := range []string{time.DateTime, time.DateOnly, time.RFC3339, "2006-01-02T15:04:05"} {
-		if when, err := time.Parse(layout, text); err == nil {
-			return when, true
-		}
-	}
-	return time.Time{}, false
 }

@@ -83,7 +83,7 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 		}
 		originals[source] = *source
 		// The engine refuses a statement that does not use all its bindings.
-		syntax.Inspect(selectOf(source.AsOf.Time),
+		syntax.Inspect(syntax.SelectOf(source.AsOf.Time),
 			func(node sqlparser.SQLNode) { delete(bindings, syntax.ParameterName(node)) })
 		syntax.Inspect(statement.AST, func(node sqlparser.SQLNode) {
 			if column, ok := node.(*sqlparser.ColName); ok && !column.Qualifier.DbQualifier.IsEmpty() &&
@@ -132,10 +132,6 @@ func sourcesAsOf(ast sqlparser.Statement) (sources []*sqlparser.AliasedTableExpr
 	return sources, searches
 }
 
-func selectOf(e sqlparser.Expr) *sqlparser.Select {
-	return &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}}}
-}
-
 // openAsWritten evaluates an AS OF. It returns nil for a parameter whose value is not among the bindings.
 func (s *Session) openAsWritten(
 	ctx *sql.Context, d database, asOf sqlparser.Expr, bindings Bindings,
@@ -155,7 +151,7 @@ func (s *Session) openAsWritten(
 	}
 	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
 	builder.SetBindings(bindings)
-	node, _, err := builder.BindOnly(selectOf(asOf), "", nil)
+	node, _, err := builder.BindOnly(syntax.SelectOf(asOf), "", nil)
 	if err != nil {
 		return nil, err
 	}

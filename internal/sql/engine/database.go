@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/sql/compat/show"
+	"github.com/relaychain/relaychain/internal/sql/engine/systable"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -203,13 +204,8 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 
 func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (sql.Table, bool, error) {
 	name = sessionOf(ctx).current.tableSpelling(name)
-	if system := findSystemTable(name); system != nil {
-		return system.bind(d.name, checkout), true, nil
-	}
-	if history, err := findHistoryTable(ctx, checkout, name); err != nil {
-		return nil, false, err
-	} else if history != nil {
-		return history.called(d.name, name), true, nil
+	if system, err := systable.Find(ctx, tableHost{sessionOf(ctx)}, d.name, checkout, name); system != nil || err != nil {
+		return system, err == nil, err
 	}
 	if sessionOf(ctx).current.isDrop() {
 		if unreadable, found := checkout.Root.FindUnreadable(ctx, name); found {
@@ -274,7 +270,7 @@ func (d database) withRoot(ctx *sql.Context, f func(*table.Root) error) error {
 
 // creating is withRoot for making something with a new name.
 func (d database) creating(ctx *sql.Context, name string, f func(*table.Root) error) error {
-	if isSystemTable(name) {
+	if systable.IsFixedName(name) {
 		return fmt.Errorf("%s is the name of a system table", name)
 	}
 	return d.withRoot(ctx, f)

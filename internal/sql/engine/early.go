@@ -65,7 +65,9 @@ func (s executor) executeEarly(
 	if s.spansStatements() {
 		scope = repo.ForTransaction
 	}
-	isFirst := s.locks == nil && mayRunEarly(s.current.meant.AST, scope) && s.tx.ReadEarly(ctx, scope)
+	runs := &s.current.runs
+	isFirst := s.locks == nil && runs.cause != behindInRun && mayRunEarly(s.current.meant.AST, scope) &&
+		s.tx.ReadEarly(ctx, scope)
 	if !isFirst && !s.current.unconfirmed {
 		return s.execute(ctx, statement, bindings, consume)
 	}
@@ -99,11 +101,9 @@ func (s executor) executeEarly(
 		return of, rows, err
 	}
 	if isFirst {
-		s.tx.ForgetEarly()
+		if s.tx.ForgetEarly(); errors.Is(refusal, vcs.ErrBehind) {
+			runs.due = behindInRun
+		}
 	}
-	if !isFirst || !errors.Is(refusal, vcs.ErrBehind) {
-		return nil, nil, refusal
-	}
-	s.forgetRun()
-	return s.execute(ctx, statement, bindings, consume)
+	return nil, nil, refusal
 }

@@ -5,6 +5,9 @@
 // plan and run it, and gatekeeper sees each node of that plan. The session then commits, undoes or keeps the work.
 // Session.Lookup is the shorter way for the statements that package fastpath can answer.
 //
+// Package systable has the system tables, procedure the built-in procedures, and storedproc runs those that came from
+// Dolt. Each sees the session only through its Host.
+//
 // A function that reads the transaction, such as active_branch(), belongs in functions.go. One that depends only on its
 // arguments belongs in package compat.
 package engine
@@ -33,9 +36,11 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
+	"github.com/relaychain/relaychain/internal/sql/engine/systable"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/plans"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -137,7 +142,7 @@ var configureProcess = sync.OnceFunc(func() {
 	logrus.SetOutput(io.Discard)
 	logrus.SetLevel(logrus.PanicLevel)
 	variables.InitStatusVariables()
-	compat.Install(append(table.Extensions, conditionsExtension)...)
+	compat.Install(append(plans.Extensions, systable.Extension)...)
 	limits.LimitFunctions()
 	DeclareVariables()
 })

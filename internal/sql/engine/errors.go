@@ -12,18 +12,10 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/engine/errnum"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
-)
-
-// MySQL's numbers for errors that vitess does not name.
-const (
-	erDuringCommit     = 1180
-	erTransactionLarge = 1197
-	erUserLimit        = 1226
-	erTemporary        = 1297
-	erInternal         = 1815
 )
 
 // stateOutcomeUnknown is the SQL standard's "transaction resolution unknown". Drivers treat its class as they do a lost
@@ -34,7 +26,7 @@ var (
 	errTooOld     = errors.New("the transaction reached the maximum age")
 	errPanic      = errors.New("internal error")
 	errAfterWrite = errors.New("the statement then failed")
-	errOverloaded = mysql.NewSQLError(erTemporary, mysql.SSUnknownSQLState,
+	errOverloaded = mysql.NewSQLError(errnum.Temporary, mysql.SSUnknownSQLState,
 		"the node is overloaded with long queries; it is safe to try again, later or on another node")
 )
 
@@ -55,18 +47,18 @@ func MySQLError(err error) *mysql.SQLError {
 		refusal.Message += "; the transaction was rolled back, so all of it must be run again"
 		return &refusal
 	}
-	err = causeOf(err)
+	err = errnum.Cause(err)
 	as := func(number int, state, advice string) *mysql.SQLError {
 		return mysql.NewSQLError(number, state, "%s%s", err.Error(), advice)
 	}
 	switch {
 	case errors.Is(err, errAfterWrite):
-		return as(erDuringCommit, mysql.SSUnknownSQLState, "")
+		return as(errnum.DuringCommit, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, repo.ErrUnknownOutcome):
-		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again, "+
+		return as(errnum.DuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again, "+
 			"on this connection, or on this node with @@relaychain_consistency = 'latest'")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), disk.LacksRoom(err):
-		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
+		return as(errnum.Temporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
 		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, access.ErrDenied):
@@ -74,7 +66,7 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, access.ErrFull):
 		return as(mysql.ERConCount, "08004", "")
 	case errors.Is(err, access.ErrLimit):
-		return as(erUserLimit, "42000", "")
+		return as(errnum.UserLimit, "42000", "")
 	case errors.Is(err, vcs.ErrMergeRefused):
 		return as(mysql.ERUnknownError, mysql.SSUnknownSQLState, "")
 	case is[*table.ClashError](err), is[*reflog.ConflictError](err), errors.Is(err, errTooOld),
@@ -85,29 +77,16 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, vcs.ErrExists):
 		return as(mysql.ERDbCreateExists, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, vcs.ErrTooLarge):
-		return as(erTransactionLarge, mysql.SSUnknownSQLState, "")
+		return as(errnum.TransactionLarge, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, memory.ErrShort):
 		return limits.ErrMemory
 	case errors.Is(err, context.Canceled):
 		return mysql.NewSQLError(mysql.ERQueryInterrupted, "70100", "the statement was interrupted")
 	case errors.Is(err, errPanic):
-		return as(erInternal, mysql.SSUnknownSQLState, "")
+		return as(errnum.Internal, mysql.SSUnknownSQLState, "")
 	}
 	if coded, ok := errors.AsType[*repo.CodedError](err); ok {
 		return as(coded.Number, coded.State, "")
 	}
-	return numbered(err)
-}
-
-// causeOf opens the wrappers of go-mysql-server that errors.Unwrap cannot.
-func causeOf(err error) error {
-	for {
-		if wrapped, ok := errors.AsType[sql.WrappedInsertError](err); ok {
-			err = wrapped.Cause
-		} else if wrapped, ok := errors.AsType[sql.WrappedTypeConversionError](err); ok {
-			err = wrapped.Err
-		} else {
-			return err
-		}
-	}
+	return errnum.Numbered(err)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/engine/systable"
 )
 
 // function is a SQL function whose value depends on the transaction. Its arguments are text, and a NULL gives NULL.
@@ -133,4 +135,20 @@ func (f *function) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 	}
 	return f.eval(sessionOf(ctx), ctx, args)
+}
+
+// IsSteady implements systable.Function.
+func (f *function) IsSteady() bool { return f.steady }
+
+var _ systable.Function = (*function)(nil)
+
+func mergeBase(s *Session, ctx *sql.Context, args []string) (any, error) {
+	if s.GetCurrentDatabase() == "" {
+		return nil, sql.ErrNoDatabaseSelected.New()
+	}
+	base, err := systable.MergeBase(ctx, tableHost{s}, s.GetCurrentDatabase(), args[0], args[1])
+	if err != nil {
+		return nil, err
+	}
+	return base.Addr.String(), nil
 }

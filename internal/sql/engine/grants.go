@@ -67,15 +67,15 @@ func (s *Session) checkRights() error {
 		}
 	}
 	if absent != nil {
-		s.readLock.withdraw()
+		s.witness.offered.withdraw()
 	}
 	return absent
 }
 
 // isOf goes by the account, since the node and the cluster may each have one of a name. A session that is shut out is
 // of none.
-func (s *Session) isOf(account reflog.Author) bool {
-	rights := s.client.Rights()
+func (c *Client) isOf(account reflog.Author) bool {
+	rights := c.Rights()
 	return rights.Author == account && rights.Role != access.None
 }
 

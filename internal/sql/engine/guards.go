@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"io"
 	"math"
 	"regexp"
 	"strconv"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // guards are the variables by which a client limits its own statements.
@@ -183,7 +183,7 @@ func (g guards) limitRows(ast sqlparser.Statement, rows sql.RowIter) sql.RowIter
 		return rows
 	}
 	query, _ := ast.(*sqlparser.Select)
-	return &firstRows{RowIter: rows, left: limit, readsAll: query != nil && query.QueryOpts.SQLCalcFoundRows}
+	return &limits.FirstRows{RowIter: rows, Left: limit, ReadsAll: query != nil && query.QueryOpts.SQLCalcFoundRows}
 }
 
 // limitedListings are the kinds of SHOW that MySQL runs as a SELECT.
@@ -202,24 +202,4 @@ func takesSelectLimit(ast sqlparser.Statement) bool {
 		return limitedListings[strings.ToLower(ast.Type)]
 	}
 	return false
-}
-
-type firstRows struct {
-	sql.RowIter
-	left int64
-	// readsAll has the other rows read too, for FOUND_ROWS() to count.
-	readsAll bool
-}
-
-func (f *firstRows) Next(ctx *sql.Context) (sql.Row, error) {
-	for f.left == 0 {
-		if !f.readsAll {
-			return nil, io.EOF
-		}
-		if _, err := f.RowIter.Next(ctx); err != nil {
-			return nil, err
-		}
-	}
-	f.left--
-	return f.RowIter.Next(ctx)
 }

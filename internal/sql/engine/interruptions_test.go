@@ -63,7 +63,7 @@ type sessionState struct {
 // state uses up a SET TRANSACTION.
 func (im *importer) state() sessionState {
 	state := sessionState{
-		autocommit: im.settings.autocommit, tableLocks: im.locks != nil, readLock: im.readLock.lock != nil,
+		autocommit: im.settings.autocommit, tableLocks: im.locks != nil, readLock: im.witness.offered.lock != nil,
 		traits: im.traits, prepared: len(im.prepared.named),
 	}
 	if im.tx != nil {

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/relaychain/relaychain/internal/sql/engine/systable"
 )
 
 // go-mysql-server fills a table of information_schema by describing every table of every database. A listing shows it
@@ -32,13 +34,15 @@ type listedTable interface {
 // listing serves one use of such a table, in one statement.
 type listing struct {
 	listedTable
-	where conditions
+	where systable.Conditions
 	// filled is nil until the first scan.
 	filled sql.Table
 }
 
-func (l *listing) told(where conditions) sql.Table {
-	if l.where.areKnown() {
+var _ systable.ConditionalTable = (*listing)(nil)
+
+func (l *listing) Told(where systable.Conditions) sql.Table {
+	if l.where.AreKnown() {
 		return nil
 	}
 	return &listing{listedTable: l.listedTable, where: where}
@@ -131,8 +135,8 @@ func (d narrowedSchema) GetTableNames(ctx *sql.Context) ([]string, error) {
 // A nil one allows all.
 type nameFilter []string
 
-func namesAllowed(ctx *sql.Context, where conditions, columns ...string) (names nameFilter) {
-	for _, choice := range where.choices(ctx, columns...) {
+func namesAllowed(ctx *sql.Context, where systable.Conditions, columns ...string) (names nameFilter) {
+	for _, choice := range where.Choices(ctx, columns...) {
 		name, isText := choice.Value().(string)
 		if !isText || !isPlainName(name) || !isNeutral(choice.Type(ctx)) {
 			return nil

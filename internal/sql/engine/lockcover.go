@@ -38,7 +38,7 @@ func (refusedRead) Unwrap() error { return repo.ErrStale }
 func (ws *lockWatches) covering(s *Session) iter.Seq[*lockWatch] {
 	return func(yield func(*lockWatch) bool) {
 		for _, w := range ws.all() {
-			if w.account == s.current.rights.Author && w.session.isOf(w.account) && !yield(w) {
+			if w.account == s.current.rights.Author && w.session.client.isOf(w.account) && !yield(w) {
 				return
 			}
 		}

@@ -46,19 +46,20 @@ type lockPost struct {
 	told time.Time
 }
 
-// newLockNote reports false if no connection elsewhere can be known as one of the session's program, or if an operator
+// newNote reports false if no connection elsewhere can be known as one of the session's program, or if an operator
 // has the node serve without the primaries.
-func (s *Session) newLockNote() (_ repo.LockNote, isDue bool) {
+func (l *lockWitness) newNote() (_ repo.LockNote, isDue bool) {
+	s := l.session
 	_, inCluster := s.engine.config.Node.(repo.LockPoster)
-	return repo.LockNote{Program: s.programDigest(), Server: s.engine.id, ID: rand.Text()},
+	return repo.LockNote{Program: l.program(), Server: s.engine.id, ID: rand.Text()},
 		inCluster && s.client.Process != "" && !s.tx.Unproven()
 }
 
-func (s *Session) programDigest() repo.Program {
-	if author := s.current.rights.Author; s.digest == (repo.Program{}) || s.digestAuthor != author {
-		s.digest, s.digestAuthor = sha256.Sum256(fmt.Appendf(nil, "%#v %#v", author, s.client.program())), author
+func (l *lockWitness) program() repo.Program {
+	if author := l.session.current.rights.Author; l.digest == (repo.Program{}) || l.digestAuthor != author {
+		l.digest, l.digestAuthor = sha256.Sum256(fmt.Appendf(nil, "%#v %#v", author, l.session.client.program())), author
 	}
-	return s.digest
+	return l.digest
 }
 
 // retryLeader makes no new try after leaderPatience.
@@ -120,8 +121,9 @@ func (e *Engine) askLeaderBriefly(ctx context.Context, note repo.LockNote) (repo
 	return news, err
 }
 
-// postLock tells the leader of a lock at the transaction's position. The lock is granted even without an answer.
-func (s *Session) postLock(ctx context.Context, note repo.LockNote, opening string) *lockPost {
+// post tells the leader of a lock at the transaction's position. The lock is granted even without an answer.
+func (l *lockWitness) post(ctx context.Context, note repo.LockNote, opening string) *lockPost {
+	s := l.session
 	note.Position, note.Held = s.tx.Position(), true
 	post := &lockPost{
 		call:  repo.RollCall{Server: note.Server, Program: note.Program, Position: note.Position, Opening: opening},
@@ -173,8 +175,8 @@ func (p *lockPost) awaitWithdrawal(ctx context.Context) (missed bool) {
 
 // matchLocksElsewhere refuses a new snapshot unless it is at the position of its program's read locks on other nodes.
 func (s boundaries) matchLocksElsewhere(ctx *sql.Context) error {
-	note, isDue := s.newLockNote()
-	if !isDue || s.lockWatch != nil && s.tx.sharesLocks { // a holder works for its own lock
+	note, isDue := s.witness.newNote()
+	if !isDue || s.witness.watch != nil && s.tx.sharesLocks { // a holder works for its own lock
 		return nil
 	}
 	news, err := s.askForLocks(ctx, note)

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -55,25 +55,51 @@ func (ws *lockWatches) all() []*lockWatch {
 	return nil
 }
 
-// setLockWatch replaces the session's. w may be nil.
-func (s *Session) setLockWatch(w *lockWatch) {
-	if w == s.lockWatch {
+// lockWitness is a session's part in the read locks of dumps: it publishes the session's own lock, and tells all locks
+// what the session has read and written. Other sessions use only offered; the session's mutex guards the rest.
+type lockWitness struct {
+	session *Session
+	offered offeredLock
+	// watch is nil unless the session holds a read lock.
+	watch *lockWatch
+	// lastRead is the newest position of which the session was shown rows or refs.
+	lastRead reflog.Position
+	// digest is what program gives, as it was made for digestAuthor.
+	digest       repo.Program
+	digestAuthor reflog.Author
+	// reader is nil until the session has read as a worker of a dump might.
+	reader *repo.Reader
+}
+
+func (l *lockWitness) close() {
+	l.offered.withdraw()
+	l.hold(nil)
+	if l.reader != nil {
+		l.reader.Close()
+		l.reader = nil
+	}
+}
+
+// hold replaces the session's watch. w may be nil.
+func (l *lockWitness) hold(w *lockWatch) {
+	if w == l.watch {
 		return
 	}
-	ws := &s.engine.lockWatches
+	ws := &l.session.engine.lockWatches
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	list := slices.DeleteFunc(append(slices.Clone(ws.all()), w),
-		func(listed *lockWatch) bool { return listed == nil || listed == s.lockWatch })
+		func(listed *lockWatch) bool { return listed == nil || listed == l.watch })
 	ws.list.Store(&list)
-	if old := s.lockWatch; old != nil {
+	if old := l.watch; old != nil {
 		old.post.end()
 	}
-	s.lockWatch = w
+	l.watch = w
 }
 
-// tellLockWatches comes before the client learns anything of the statement's position.
-func (s *Session) tellLockWatches() {
+// tellWatches comes before the client learns anything of the statement's position.
+func (l *lockWitness) tellWatches() {
+	s := l.session
 	if s.current.previews || s.current.incidental {
 		return
 	}
@@ -84,7 +110,7 @@ func (s *Session) tellLockWatches() {
 	mayBeWorker := begins || s.current.namesTable && !locks && !writesTables(ast) ||
 		isQuery && callsTableFunction(ast)
 	if mayBeWorker {
-		s.noteReader()
+		l.noteReader()
 	}
 	if len(watches) == 0 {
 		return
@@ -96,7 +122,7 @@ func (s *Session) tellLockWatches() {
 		if isOwn && isShown && s.tx.Position() > w.position {
 			w.seenPast.Store(true)
 		}
-		if isOwn && begins && s.tx.sharesLocks && w != s.lockWatch {
+		if isOwn && begins && s.tx.sharesLocks && w != l.watch {
 			w.shared.Store(true)
 		}
 		switch {
@@ -105,7 +131,7 @@ func (s *Session) tellLockWatches() {
 			w.passedByProgram.Store(true)
 		case s.tx.Position() > w.position && w.account != s.current.rights.Author:
 			w.passedByOthers.Store(true)
-		case w == s.lockWatch:
+		case w == l.watch:
 			w.usedByHolder.Store(true)
 		case isOwn:
 			w.usedByProgram.Store(true)
@@ -113,18 +139,11 @@ func (s *Session) tellLockWatches() {
 	}
 }
 
-func callsTableFunction(ast sqlparser.Statement) (found bool) {
-	syntax.Inspect(ast, func(node sqlparser.SQLNode) {
-		_, calls := node.(*sqlparser.TableFuncExpr)
-		found = found || calls
-	})
-	return found
-}
-
-// tellLocksOfWrite comes before the client learns of its write.
-func (s *Session) tellLocksOfWrite() {
-	if s.reader != nil {
-		s.reader.Wrote()
+// tellOfWrite comes before the client learns of its write.
+func (l *lockWitness) tellOfWrite() {
+	s := l.session
+	if l.reader != nil {
+		l.reader.Wrote()
 	}
 	for _, w := range s.engine.lockWatches.all() {
 		if w.isOfProgram(s) && s.lastWrite > w.position {

@@ -13,12 +13,14 @@ import (
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/engine/systable"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// lookups is what a session keeps from one statement on the fast path to the next.
+// lookups is a session as package fastpath sees it, with what it keeps from one such statement to the next.
 type lookups struct {
+	s       *Session
 	scanner fastpath.Scanner
 	// context serves them all. Its query and time are those of the first, and none of them uses either.
 	context *sql.Context
@@ -36,7 +38,7 @@ type lookups struct {
 func (s *Session) Lookup(
 	ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error,
 ) (last *fastpath.Reply, rest string, err error) {
-	statement, matched := s.match(text, multi, params)
+	statement, matched := s.lookups.match(text, multi, params)
 	if !matched {
 		return nil, "", fastpath.ErrDeclined
 	}
@@ -48,16 +50,16 @@ func (s *Session) Lookup(
 		return nil, "", err
 	}
 	// Most lookups are over too soon to be listed or killed, unless they may wait for another node.
-	if s.engine.repo.MayWait() || s.demandsMoreThanTheNode() {
+	if s.engine.repo.MayWait() || s.lookups.demandsMoreThanTheNode() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
-		s.list(cancel)
+		s.lookups.list(cancel)
 	}
-	ctx, cancelTimeout := s.withUserTimeout(ctx)
+	ctx, cancelTimeout := s.current.withUserTimeout(ctx)
 	defer cancelTimeout()
 	s.lookups.send = send
-	defer s.endLookup()
+	defer s.lookups.end()
 	if s.lookups.parent != ctx {
 		s.lookups.parent, s.lookups.context = ctx, s.Context(turns.With(ctx, &s.lookups.task))
 	}
@@ -68,46 +70,47 @@ func (s *Session) Lookup(
 		if (admission{s}).isUnderGlobalLock() || (admission{s}).checkPosition(ctx) != nil {
 			return fastpath.ErrDeclined
 		}
-		last, err = statement.Run(ctx, lookupSource{s}, s.sendBatch)
+		last, err = statement.Run(ctx, &s.lookups, s.lookups.sendBatch)
 		return err
 	})
 	return last, rest, err
 }
 
 // demandsMoreThanTheNode reports whether the session may have to wait for a position or a proof that others need not.
-func (s *Session) demandsMoreThanTheNode() bool {
+func (l *lookups) demandsMoreThanTheNode() bool {
+	s := l.s
 	return s.settings.minPosition != 0 || s.settings.latest || s.settings.maxStaleness != 0 || s.doubt != 0 ||
 		s.namedLocks.takenAt != 0 || s.engine.acceptsWrites() && s.spansStatements() && !s.tx.Started()
 }
 
 // list shows the running lookup as a process. KILL ends it at its next GoesOn, and also calls cancel.
-func (s *Session) list(cancel context.CancelFunc) {
+func (l *lookups) list(cancel context.CancelFunc) {
 	killed := new(atomic.Bool)
-	s.lookups.killed = killed
-	s.activity.begin(strings.Clone(s.current.text), s.GetCurrentDatabase(), func() {
+	l.killed = killed
+	l.s.activity.begin(strings.Clone(l.s.current.text), l.s.GetCurrentDatabase(), func() {
 		killed.Store(true)
 		cancel()
 	})
 }
 
-func (s *Session) sendBatch(batch *sqltypes.Result) error {
-	if err := (lookupSource{s}).GoesOn(); err != nil {
+func (l *lookups) sendBatch(batch *sqltypes.Result) error {
+	if err := l.GoesOn(); err != nil {
 		return err
 	}
-	s.tellLockWatches()
-	return s.lookups.send(batch)
+	l.s.witness.tellWatches()
+	return l.send(batch)
 }
 
-func (s *Session) endLookup() {
-	if s.lookups.killed != nil {
-		s.activity.begin("", s.GetCurrentDatabase(), nil)
+func (l *lookups) end() {
+	if l.killed != nil {
+		l.s.activity.begin("", l.s.GetCurrentDatabase(), nil)
 	}
-	s.lookups.send, s.lookups.killed = nil, nil
+	l.send, l.killed = nil, nil
 }
 
-func (s *Session) match(text string, multi bool, params Params) (fastpath.Statement, bool) {
-	statement, matched := s.engine.shapes.Match(&s.lookups.scanner, text, params)
-	if !matched || !s.settings.ordinary || s.locks != nil {
+func (l *lookups) match(text string, multi bool, params Params) (fastpath.Statement, bool) {
+	statement, matched := l.s.engine.shapes.Match(&l.scanner, text, params)
+	if !matched || !l.s.settings.ordinary || l.s.locks != nil {
 		return statement, false
 	}
 	_, rest := statement.Text()
@@ -126,26 +129,23 @@ func (s *Session) Rest() {
 	s.current = statementState{rights: s.current.rights, outputs: s.current.outputs}
 }
 
-// lookupSource is a session as package fastpath sees it.
-type lookupSource struct{ s *Session }
-
-func (l lookupSource) SetMinPosition(position int64) {
+func (l *lookups) SetMinPosition(position int64) {
 	l.s.settings.minPosition = reflog.Position(position)
 }
 
-func (l lookupSource) GoesOn() error {
-	if l.s.lookups.killed == nil {
-		l.s.list(func() {})
+func (l *lookups) GoesOn() error {
+	if l.killed == nil {
+		l.list(func() {})
 	}
-	if l.s.lookups.killed.Load() {
+	if l.killed.Load() {
 		return context.Canceled
 	}
-	return turns.Step(l.s.lookups.context)
+	return turns.Step(l.context)
 }
 
-func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }
+func (l *lookups) LastWrite() int64 { return int64(l.s.lastWrite) }
 
-func (l lookupSource) Position(ctx *sql.Context) (uint64, error) {
+func (l *lookups) Position(ctx *sql.Context) (uint64, error) {
 	at, err := position(l.s, ctx, nil)
 	if err != nil {
 		return 0, err
@@ -154,7 +154,7 @@ func (l lookupSource) Position(ctx *sql.Context) (uint64, error) {
 }
 
 // HashOf declines on an error, as the engine raises it only if there is a row.
-func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) {
+func (l *lookups) HashOf(ctx *sql.Context, revision string) (string, error) {
 	if _, err := l.s.tx.View(ctx); err != nil {
 		return "", err
 	}
@@ -165,7 +165,7 @@ func (l lookupSource) HashOf(ctx *sql.Context, revision string) (string, error) 
 	return hash.(string), nil
 }
 
-func (l lookupSource) Open(
+func (l *lookups) Open(
 	ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name,
 ) error {
 	if !isStored(name, tableName) {
@@ -173,7 +173,7 @@ func (l lookupSource) Open(
 	}
 	l.s.tx.NoteQuery()
 	l.s.current.namesTable = true
-	defer l.s.lookups.asker.Resume(ctx)
+	defer l.asker.Resume(ctx)
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}
@@ -184,10 +184,10 @@ func (l lookupSource) Open(
 }
 
 func isStored(database string, name *table.Name) bool {
-	return !strings.EqualFold(database, sql.InformationSchemaDatabaseName) && !isSystemTable(name.String())
+	return !strings.EqualFold(database, sql.InformationSchemaDatabaseName) && !systable.IsFixedName(name.String())
 }
 
-func (l lookupSource) openInCheckout(
+func (l *lookups) openInCheckout(
 	ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name,
 ) error {
 	checkout, err := l.s.open(ctx, name)
@@ -212,7 +212,7 @@ func (l lookupSource) openInCheckout(
 
 // openAtHead is a short cut for a table at the head of a branch. It leaves all else to openInCheckout,
 // errors included, except that the node may refuse the read.
-func (l lookupSource) openAtHead(
+func (l *lookups) openAtHead(
 	ctx *sql.Context, reader *table.Reader, name string, asOf *string, tableName *table.Name,
 ) (bool, error) {
 	at := l.s.locate(name)
@@ -226,7 +226,7 @@ func (l lookupSource) openAtHead(
 	return found && reader.Open(ctx, head, tableName), err
 }
 
-func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
+func (l *lookups) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	s := l.s
 	ctx = s.Context(ctx.Context)
 	warnings := len(s.Warnings())

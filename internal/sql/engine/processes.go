@@ -51,7 +51,7 @@ func (p processList) Processes() []sql.Process {
 	var processes []sql.Process
 	for _, other := range e.sessions {
 		if p.sees(other) {
-			processes = append(processes, other.process())
+			processes = append(processes, other.activity.process(&other.client))
 		}
 	}
 	slices.SortFunc(processes, func(a, b sql.Process) int { return cmp.Compare(a.Connection, b.Connection) })
@@ -60,18 +60,17 @@ func (p processList) Processes() []sql.Process {
 
 func (p processList) Kill(id uint32) {
 	if other := p.session.engine.session(id); other != nil {
-		if cancel := other.process().Kill; cancel != nil {
+		if cancel := other.activity.process(&other.client).Kill; cancel != nil {
 			cancel()
 		}
 	}
 }
 
-func (s *Session) process() sql.Process {
-	a := &s.activity
+func (a *activity) process(client *Client) sql.Process {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	process := sql.Process{
-		Connection: s.client.ID, User: s.client.User, Host: s.client.Address,
+		Connection: client.ID, User: client.User, Host: client.Address,
 		Command: sql.ProcessCommandSleep, Database: a.database, Query: a.query, StartedAt: a.since, Kill: a.cancel,
 	}
 	if a.cancel != nil {
@@ -81,7 +80,7 @@ func (s *Session) process() sql.Process {
 }
 
 func (p processList) sees(other *Session) bool {
-	return other.isOf(p.session.current.rights.Author) || p.session.requireAdmin("") == nil
+	return other.client.isOf(p.session.current.rights.Author) || p.session.requireAdmin("") == nil
 }
 
 func (p processList) checkKill(id uint32) error {
@@ -104,7 +103,8 @@ func (e *Engine) session(id uint32) *Session {
 
 // disconnect returns once the other session has ended. Its write has then landed, failed or become a doubt, so a look
 // that follows is final.
-func (s *Session) disconnect(ctx context.Context, id uint32) error {
+func (p processList) disconnect(ctx context.Context, id uint32) error {
+	s := p.session
 	other := s.engine.session(id)
 	if other == nil || other.client.Disconnect == nil {
 		return nil

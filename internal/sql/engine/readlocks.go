@@ -89,8 +89,9 @@ func (o *offeredLock) take() *readLock {
 	return o.lock
 }
 
-// offerReadLock publishes the position of the session's transaction.
-func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, opening string) error {
+// offer publishes the position of the session's transaction.
+func (l *lockWitness) offer(ctx *sql.Context, tables []lockedTable, opening string) error {
+	s := l.session
 	view, err := s.tx.Share(ctx)
 	if err != nil {
 		return err
@@ -102,23 +103,23 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, opening 
 	if !s.tx.joined.IsZero() {
 		lock.current = s.tx.joined
 	}
-	if s.lockWatch == nil {
+	if l.watch == nil {
 		var post *lockPost
-		if note, isDue := s.newLockNote(); isDue {
-			post = s.postLock(ctx, note, opening)
+		if note, isDue := l.newNote(); isDue {
+			post = l.post(ctx, note, opening)
 		}
 		if err := ctx.Err(); err != nil {
 			post.end()
 			view.Release()
 			return err
 		}
-		s.setLockWatch(&lockWatch{
+		l.hold(&lockWatch{
 			session: s, account: s.current.rights.Author, holder: lock.holder,
 			position: view.Position(), tables: lock.tables, post: post,
 		})
 	}
-	lock.watch = s.lockWatch
-	s.readLock.offer(lock, time.Until(s.tx.deadline))
+	lock.watch = l.watch
+	l.offered.offer(lock, time.Until(s.tx.deadline))
 	return nil
 }
 
@@ -127,10 +128,10 @@ func (e *Engine) readLocksOf(account reflog.Author) (locks []*readLock) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, s := range e.sessions {
-		if !s.isOf(account) {
+		if !s.client.isOf(account) {
 			continue
 		}
-		if lock := s.readLock.take(); lock != nil {
+		if lock := s.witness.offered.take(); lock != nil {
 			locks = append(locks, lock)
 		}
 	}
@@ -173,7 +174,7 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) error {
 	for _, lock := range s.engine.readLocksOf(s.current.rights.Author) {
 		defer lock.view.Release()
 		// A session that has read or written past a lock must not go back.
-		if lock.holder == s.client.program() && max(s.lastRead, s.lastWrite) <= lock.view.Position() && s.doubt == 0 {
+		if lock.holder == s.client.program() && max(s.witness.lastRead, s.lastWrite) <= lock.view.Position() && s.doubt == 0 {
 			heeded = append(heeded, lock)
 		}
 	}
@@ -197,14 +198,15 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) error {
 }
 
 // noteShown follows each statement, so that no read lock takes the session back behind what it has seen.
-func (s *Session) noteShown(failure error) {
+func (l *lockWitness) noteShown(failure error) {
+	s := l.session
 	if is[refusedRead](failure) {
 		return
 	}
-	s.tellLockWatches()
-	if at := s.tx.Position(); at > s.lastRead && !s.current.previews && readsData(s.current.meant.AST) {
+	l.tellWatches()
+	if at := s.tx.Position(); at > l.lastRead && !s.current.previews && readsData(s.current.meant.AST) {
 		if _, flushes := s.current.meant.AST.(*sqlparser.Flush); !flushes {
-			s.lastRead = at
+			l.lastRead = at
 		}
 	}
 }
@@ -271,7 +273,7 @@ func (s boundaries) checkWritesSince(ctx *sql.Context, lock *readLock) error {
 	if err != nil {
 		return err
 	}
-	program := s.programDigest()
+	program := s.witness.program()
 	for event, err := range view.Events(lock.view.Position()) {
 		if err != nil || event.Resync {
 			return refusedSnapshot{"the log since then is gone"}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/literals"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/write"
 )
 
 // A write whose constants package literals can take out is neither parsed nor planned as a whole. Its sample is, and
@@ -31,7 +32,7 @@ type writeShapes struct {
 type writeShape struct {
 	// ast is that of some sample. It only tells the kind of statement and its table, and is never planned again.
 	ast    sqlparser.Statement
-	recipe *table.Recipe
+	recipe *write.Recipe
 }
 
 func (w *writeShapes) keep(write *literals.Write, shape writeShape) {
@@ -148,7 +149,7 @@ func (s executor) planSample(ctx *sql.Context, statement Statement, t *table.Tab
 	shape.ast = sample.AST
 	where, _, _ := editClauses(sample.AST)
 	compared := comparedColumns(where)
-	if where != nil && !t.IsKeyedBy(compared) {
+	if where != nil && !write.IsKeyedBy(t, compared) {
 		return shape, nil
 	}
 	s.ClearWarnings()
@@ -164,7 +165,7 @@ func (s executor) planSample(ctx *sql.Context, statement Statement, t *table.Tab
 	}
 	rows, err := s.engine.gms.Analyzer.ExecBuilder.Build(ctx, planned, nil)
 	if err == nil && s.WarningCount() == 0 {
-		shape.recipe = table.RecipeOf(ctx, rows, statement.scanned, compared)
+		shape.recipe = write.RecipeOf(ctx, rows, statement.scanned, compared)
 	}
 	return shape, err
 }

@@ -24,24 +24,18 @@ func unvouchedLock(format string, args ...any) error {
 }
 
 // noteReader comes before the client learns anything of a position that it may read as a worker.
-func (s *Session) noteReader() {
+func (l *lockWitness) noteReader() {
+	s := l.session
 	node, inCluster := s.engine.config.Node.(repo.Attended)
 	position := s.tx.Position()
 	if position == s.tx.noted || position == 0 || !inCluster || s.client.Process == "" {
 		return
 	}
-	if s.reader == nil {
-		s.reader = node.Readers().Open(s.programDigest(), s.engine.id)
+	if l.reader == nil {
+		l.reader = node.Readers().Open(l.program(), s.engine.id)
 	}
 	s.tx.noted = position
-	s.reader.Took(position, s.lastWrite)
-}
-
-func (s *Session) closeReader() {
-	if s.reader != nil {
-		s.reader.Close()
-		s.reader = nil
-	}
+	l.reader.Took(position, s.lastWrite)
 }
 
 // callRoll fills in the call's ID.

@@ -18,6 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
+	"github.com/relaychain/relaychain/internal/sql/engine/procedure"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -49,7 +50,7 @@ type Session struct {
 	// visit is nil on a voter.
 	visit    repo.Visit
 	activity activity
-	readLock offeredLock
+	witness  lockWitness
 	// ended is closed after the last statement, once the session holds nothing.
 	ended chan struct{}
 	// times follows @@time_zone.
@@ -61,11 +62,8 @@ type Session struct {
 	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
 	branches  map[string]string
 	lastWrite reflog.Position
-	// lastRead is the newest position of which the session was shown rows or refs.
-	lastRead  reflog.Position
 	ownWrites vcs.OwnWrites
-	// addedAll lasts from a dolt_add to the next dolt_commit.
-	addedAll bool
+	staging   procedure.Staging
 	// doubt includes the session's writes of unknown outcome.
 	doubt vcs.Doubt
 	// tx is nil between transactions. lost is nil unless one was dropped without its client knowing.
@@ -77,13 +75,6 @@ type Session struct {
 	// locks is nil unless LOCK TABLES is in force.
 	locks      *tableLocks
 	namedLocks namedLocks
-	// lockWatch is nil unless the session holds a read lock.
-	lockWatch *lockWatch
-	// digest is programDigest, as it was made for digestAuthor.
-	digest       repo.Program
-	digestAuthor reflog.Author
-	// reader is nil until the session has read as a worker of a dump might.
-	reader *repo.Reader
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
 	prepared preparedStatements
@@ -129,6 +120,7 @@ func (e *Engine) NewSession(client Client) *Session {
 		s.visit = e.uplink.NewVisit(client.User, client.Password)
 		s.namedLocks.keeper = &distantLocks{engine: e, visit: s.visit, connection: client.ID}
 	}
+	s.witness.session, s.lookups.s = s, s
 	s.lookups.task.User = client.User
 	s.start()
 	s.activity.since = time.Now()
@@ -152,7 +144,7 @@ func (s *Session) start() {
 		}
 	}
 	s.settings, s.writeShapes = settings{}, writeShapes{}
-	s.ownWrites, s.addedAll = vcs.OwnWrites{}, false
+	s.ownWrites, s.staging = vcs.OwnWrites{}, procedure.Staging{}
 	s.readSettings(ctx)
 	s.traits = s.settings.traits
 }
@@ -188,16 +180,14 @@ func (s *Session) Reset() {
 
 func (s *Session) release() {
 	s.locks = nil
-	s.readLock.withdraw()
-	s.setLockWatch(nil)
-	s.closeReader()
+	s.witness.close()
 	s.endTransaction()
 	s.namedLocks.close()
 }
 
 // Context returns a context in which go-mysql-server finds this session.
 func (s *Session) Context(ctx context.Context) *sql.Context {
-	disconnect := func(id uint32) error { return s.disconnect(ctx, id) }
+	disconnect := func(id uint32) error { return processList{session: s}.disconnect(ctx, id) }
 	return sql.NewContext(calendar.WithView(ctx, &s.times),
 		sql.WithSession(s),
 		sql.WithQuery(s.current.text),

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+	"github.com/relaychain/relaychain/internal/sql/engine/errnum"
 )
 
 const varMaxStaleness = "relaychain_max_staleness"
@@ -65,7 +66,7 @@ func (s *Session) withoutStaleMirrors(ctx *sql.Context, databases []string) []st
 			reflog.SameName(s.locate(s.GetCurrentDatabase()).Database, name) {
 			return false
 		}
-		ctx.Warn(erTemporary, "%s is left out: %v", name, err)
+		ctx.Warn(errnum.Temporary, "%s is left out: %v", name, err)
 		return true
 	})
 }

@@ -72,7 +72,7 @@ func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 		locks.tables = append(locks.tables, lockedTable{database: s.locate(db.name), name: name, version: version})
 	}
 	if !locks.writes && len(locks.tables) > 0 {
-		if err := s.offerReadLock(ctx, locks.tables, ""); err != nil {
+		if err := s.witness.offer(ctx, locks.tables, ""); err != nil {
 			return nil, err
 		}
 	}
@@ -87,14 +87,14 @@ func (s boundaries) lockEverything(ctx *sql.Context) error {
 		return err
 	}
 	var opening string
-	if note, isDue := s.newLockNote(); isDue && s.lockWatch == nil {
+	if note, isDue := s.witness.newNote(); isDue && s.witness.watch == nil {
 		s.tx.Leave()
 		opening = s.engine.awaitAbsent(ctx, note)
 	}
 	if err := admission(s).joinOrCheckLocks(ctx); err != nil {
 		return err
 	}
-	if err := s.offerReadLock(ctx, nil, opening); err != nil {
+	if err := s.witness.offer(ctx, nil, opening); err != nil {
 		return err
 	}
 	s.locks, s.current.commit = &tableLocks{isGlobal: true}, false
@@ -184,17 +184,17 @@ func (s boundaries) unlockTables(ctx *sql.Context) error {
 
 func (s boundaries) dropLocks() {
 	s.locks = nil
-	s.readLock.withdrawTables()
-	if w := s.lockWatch; w != nil && w.tables != nil {
-		s.setLockWatch(nil)
+	s.witness.offered.withdrawTables()
+	if w := s.witness.watch; w != nil && w.tables != nil {
+		s.witness.hold(nil)
 	}
 }
 
 // unlockEverything runs UNLOCK TABLES.
 func (s boundaries) unlockEverything(ctx *sql.Context) error {
-	watch := s.lockWatch
-	s.setLockWatch(nil)
-	s.readLock.withdraw()
+	watch := s.witness.watch
+	s.witness.hold(nil)
+	s.witness.offered.withdraw()
 	if s.locks != nil {
 		if err := s.unlockTables(ctx); err != nil {
 			return err

@@ -117,10 +117,10 @@ func (r rules) MayWrite() error {
 func (r rules) Wrote(position reflog.Position) {
 	r.s.lastWrite, r.s.current.wrote = position, "the write happened"
 	r.s.locks.noteCommit()
-	r.s.tellLocksOfWrite()
+	r.s.witness.tellOfWrite()
 }
 
-func (r rules) Program() repo.Program { return r.s.programDigest() }
+func (r rules) Program() repo.Program { return r.s.witness.program() }
 
 func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }
 

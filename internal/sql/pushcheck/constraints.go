@@ -10,12 +10,12 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // checkConstraints refuses a root value in which more rows break a check than in any of the bases.
 func (p push) checkConstraints(ctx context.Context, bases []chunk.Addr, root chunk.Addr) error {
-	for name, err := range table.ChangedTables(ctx, p.store, bases[0], root) {
+	for name, err := range merge.ChangedTables(ctx, p.store, bases[0], root) {
 		if err == nil {
 			err = unlessUnreadable(p.checkConstraintsOf(ctx, bases, root, name))
 		}
@@ -32,7 +32,7 @@ func (p push) checkConstraintsOf(ctx context.Context, bases []chunk.Addr, root c
 		return err
 	}
 	checks := slices.DeleteFunc(slices.Clone(schema.Checks), func(c serial.Check) bool { return !c.Enforced })
-	var breaches map[string]table.Breaches
+	var breaches map[string]merge.Breaches
 	for i := 0; i < len(bases) && len(checks) > 0; i++ {
 		if breaches, err = p.gainedBreaches(ctx, bases[i], root, name); err != nil {
 			return err
@@ -50,8 +50,8 @@ func (p push) checkConstraintsOf(ctx context.Context, bases []chunk.Addr, root c
 		reflog.ErrInvalid, fmt.Sprint(broken.Example), name, checks[0].Name, checks[0].Expression, broken.Gained)
 }
 
-func (p push) gainedBreaches(ctx context.Context, base, root chunk.Addr, name string) (map[string]table.Breaches, error) {
-	diff, err := table.DiffTable(ctx, p.store, base, root, name, name)
+func (p push) gainedBreaches(ctx context.Context, base, root chunk.Addr, name string) (map[string]merge.Breaches, error) {
+	diff, err := merge.DiffTable(ctx, p.store, base, root, name, name)
 	if err != nil {
 		return nil, err
 	} else if diff.From.Layout == nil || !diff.SchemaChanged() {

@@ -8,7 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // parts spells each piece of a definition that a statement can change on its own.
@@ -55,7 +55,7 @@ func (p push) databaseParts(ctx context.Context, addr chunk.Addr) (parts, error)
 // nearColumns is how many of the columns before it give a column its place.
 const nearColumns = 2
 
-func tableParts(side, later table.DiffSide) parts {
+func tableParts(side, later merge.DiffSide) parts {
 	l, found := side.Layout, parts{}
 	if l == nil {
 		return nil

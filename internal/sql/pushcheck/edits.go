@@ -14,8 +14,8 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // step leads from one root value to another.
@@ -90,8 +90,8 @@ func (p push) edits(ctx context.Context, s step, end chunk.Addr) iter.Seq2[edit,
 			}
 			return true
 		}
-		diffs, err := table.DiffTables(ctx, p.store, s.from, s.to, nil)
-		since, sinceErr := table.DiffTables(ctx, p.store, s.to, end, nil)
+		diffs, err := merge.DiffTables(ctx, p.store, s.from, s.to, nil)
+		since, sinceErr := merge.DiffTables(ctx, p.store, s.to, end, nil)
 		before, beforeErr := p.databaseParts(ctx, s.from)
 		after, afterErr := p.databaseParts(ctx, s.to)
 		if !yieldAll("", definitionEdits(before, after), cmp.Or(err, sinceErr, beforeErr, afterErr)) {
@@ -118,9 +118,9 @@ func (p push) edits(ctx context.Context, s step, end chunk.Addr) iter.Seq2[edit,
 }
 
 // laterVersions lists the tables that the one of a diff may have become.
-func laterVersions(diff *table.Diff, since []*table.Diff) (versions []table.DiffSide) {
+func laterVersions(diff *merge.Diff, since []*merge.Diff) (versions []merge.DiffSide) {
 	if diff.To.Layout == nil {
-		return []table.DiffSide{diff.From}
+		return []merge.DiffSide{diff.From}
 	}
 	hadTag := func(c layout.Column) bool { return diff.To.Layout.ColumnByTag(c.Tag) >= 0 }
 	for _, d := range since {
@@ -128,7 +128,7 @@ func laterVersions(diff *table.Diff, since []*table.Diff) (versions []table.Diff
 			versions = append(versions, d.To)
 		}
 	}
-	if !slices.ContainsFunc(since, func(d *table.Diff) bool { return d.From.Name == diff.To.Name }) {
+	if !slices.ContainsFunc(since, func(d *merge.Diff) bool { return d.From.Name == diff.To.Name }) {
 		versions = append(versions, diff.To)
 	}
 	return versions
@@ -152,7 +152,7 @@ func keyOf(l, later *layout.Layout) (key []string) {
 	return key
 }
 
-func rowEdits(ctx *sql.Context, diff *table.Diff, row table.RowDiff, later *layout.Layout) (edits []edit, failure error) {
+func rowEdits(ctx *sql.Context, diff *merge.Diff, row merge.RowDiff, later *layout.Layout) (edits []edit, failure error) {
 	keyer := scalar.KeyerOfSchema(sql.Schema{{Type: types.LongBlob}})
 	spell := func(value any) string {
 		key, err := keyer.Of(ctx, sql.Row{value})

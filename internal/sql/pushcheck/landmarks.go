@@ -10,8 +10,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
-// WithLandmarks is Check that also refuses a new commit, under a branch or a tag, which falsely calls itself routine.
-// Dolt makes none such.
+// WithLandmarks is Check that also refuses a new commit, under a branch or a tag, which falsely calls itself routine, or
+// in which a search could miss a row. Dolt should make none such.
 func WithLandmarks(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error {
 	return push{store: storeOf(chunks), had: had}.checkWithLandmarks(ctx, updates)
 }
@@ -48,6 +48,9 @@ func (p push) checkLandmarks(ctx context.Context, target chunk.Addr, checked map
 		if hides && err == nil {
 			err = fmt.Errorf("%w: commit %s would hide a change of tables or columns from later merges, or a date from the log",
 				reflog.ErrInvalid, c.Addr)
+		}
+		if err == nil {
+			err = p.checkTrees(ctx, c)
 		}
 		return true, err
 	})

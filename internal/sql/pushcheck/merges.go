@@ -11,27 +11,27 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // checkMerge refuses a merge that has dropped one side's change of a type, unless the column was declared anew on the way
 // to head. To Dolt's merge, two columns that differ only in their notes are equal, and it keeps its own.
-func (p push) checkMerge(ctx context.Context, head, merge *commit.Commit) error {
-	if len(merge.Parents) != 2 {
+func (p push) checkMerge(ctx context.Context, head, merged *commit.Commit) error {
+	if len(merged.Parents) != 2 {
 		return nil
 	}
 	var sides [2]*commit.Commit
-	for i, addr := range merge.Parents {
+	for i, addr := range merged.Parents {
 		var err error
 		if sides[i], err = commit.Load(ctx, p.store.Chunks, addr); err != nil {
 			return err
 		}
 	}
 	for _, side := range sides {
-		for name, err := range table.ChangedTables(ctx, p.store, side.Root, merge.Root) {
+		for name, err := range merge.ChangedTables(ctx, p.store, side.Root, merged.Root) {
 			if err == nil {
-				err = p.checkMergedTable(ctx, head, merge, sides, side, name)
+				err = p.checkMergedTable(ctx, head, merged, sides, side, name)
 			}
 			if err != nil {
 				return err
@@ -118,7 +118,7 @@ func (p push) locate(ctx context.Context, root chunk.Addr, name string, tag uint
 	if column, found := byTag(columns, tag); found || err != nil {
 		return located{name, column}, found, err
 	}
-	for name, err := range table.ChangedTables(ctx, p.store, chunk.Addr{}, root) {
+	for name, err := range merge.ChangedTables(ctx, p.store, chunk.Addr{}, root) {
 		if err == nil {
 			columns, err = p.notableColumns(ctx, root, name)
 		}

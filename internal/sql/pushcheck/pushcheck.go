@@ -3,8 +3,8 @@
 // column's comment, and only a column with a note is ever checked. Dolt also skips the checks of a table that has a
 // virtual column, and commits rows that break a check if it is forced to.
 //
-// A commit cannot be corrected here, since its hash covers it. Only a ref's new target counts, so one more commit in the
-// clone always mends a refusal.
+// A commit cannot be corrected here, since its hash covers it. For those rules only a ref's new target counts, so one
+// more commit in the clone always mends a refusal.
 package pushcheck
 
 import (
@@ -52,9 +52,12 @@ func (p push) check(ctx context.Context, updates []reflog.Update) error {
 }
 
 // CheckEdit is CheckMoves for a root value that is to follow another, in a commit that has yet to be made.
-func CheckEdit(ctx context.Context, chunks chunk.Getter, base, root chunk.Addr) error {
+// It reads the base from committed.
+func CheckEdit(ctx context.Context, committed table.Store, chunks chunk.Getter, base, root chunk.Addr) error {
 	p := push{store: storeOf(chunks), anyZone: true}
 	if _, err := commit.LoadRoot(ctx, p.source(), root); err != nil {
+		return err
+	} else if err := p.checkEditedTrees(ctx, committed, base, root); err != nil {
 		return err
 	}
 	return p.checkTables(ctx, []chunk.Addr{base}, root)

@@ -12,14 +12,14 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
-	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // checkRows refuses a root value in which a column has more values that its type cannot hold than in any of the bases.
 // So a row that came before this check, or through a mirror, stops no push.
 func (p push) checkRows(ctx context.Context, bases []chunk.Addr, root chunk.Addr) error {
-	for name, err := range table.ChangedTables(ctx, p.store, bases[0], root) {
+	for name, err := range merge.ChangedTables(ctx, p.store, bases[0], root) {
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (p push) gainedMisfits(
 	} else if !found {
 		was.table = name
 	}
-	diff, err := table.DiffTable(ctx, p.store, base, root, was.table, name)
+	diff, err := merge.DiffTable(ctx, p.store, base, root, was.table, name)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (p push) gainedMisfits(
 	if err != nil || len(retyped) == 0 {
 		return changed, err
 	}
-	if diff, err = table.DiffTable(ctx, p.store, chunk.Addr{}, root, name, name); err != nil {
+	if diff, err = merge.DiffTable(ctx, p.store, chunk.Addr{}, root, name, name); err != nil {
 		return nil, err
 	}
 	all, err := tally(ctx, diff, retyped)
@@ -97,7 +97,7 @@ func (p push) gainedMisfits(
 }
 
 // tally gives those of some columns that gain misfits in a diff.
-func tally(ctx context.Context, diff *table.Diff, columns []layout.NotableColumn) ([]misfit, error) {
+func tally(ctx context.Context, diff *merge.Diff, columns []layout.NotableColumn) ([]misfit, error) {
 	if len(columns) == 0 {
 		return nil, nil
 	}

@@ -9,11 +9,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
-func encodeChange(ctx *sql.Context, before, after encoder, changed table.RowDiff) (row Row, err error) {
+func encodeChange(ctx *sql.Context, before, after encoder, changed merge.RowDiff) (row Row, err error) {
 	switch {
 	case changed.Before == nil:
 		row.Kind = "insert"

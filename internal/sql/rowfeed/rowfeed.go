@@ -20,6 +20,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 const (
@@ -194,13 +195,13 @@ func (p *Page) changedTables(ctx context.Context, oldRoot, newRoot chunk.Addr) i
 		if !p.shows(name) {
 			return nil
 		}
-		diff, err := table.DiffTable(ctx, p.store, oldRoot, newRoot, name, name)
+		diff, err := merge.DiffTable(ctx, p.store, oldRoot, newRoot, name, name)
 		if err != nil {
 			return err
 		}
 		return diff.Peek(ctx, nil)
 	})
-	return chunk.Prefetching(ctx, p.store.Chunks, table.ChangedTables(ctx, p.store, oldRoot, newRoot), peek)
+	return chunk.Prefetching(ctx, p.store.Chunks, merge.ChangedTables(ctx, p.store, oldRoot, newRoot), peek)
 }
 
 // shows leaves out Dolt's own tables unless they are named.
@@ -214,7 +215,7 @@ func (p *Page) shows(name string) bool {
 func (p *Page) listTable(oldRoot, newRoot chunk.Addr, at Place) (listed Table, rest *Place, err error) {
 	listed = Table{Name: at.Table, Rows: []Row{}}
 	p.bytes += overheadBytes + len(at.Table)
-	diff, err := table.DiffTable(p.ctx, p.store, oldRoot, newRoot, at.Table, at.Table)
+	diff, err := merge.DiffTable(p.ctx, p.store, oldRoot, newRoot, at.Table, at.Table)
 	if errors.Is(err, serial.ErrUnsupported) {
 		listed.Unreadable = err.Error()
 		return listed, nil, nil

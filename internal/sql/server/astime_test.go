@@ -114,6 +114,24 @@ func TestALoneAsOfWaitsUntilTheNodeHasReachedItsTime(t *testing.T) {
 	c.expect(query, "77")
 }
 
+func TestAStatementThatTakesANewViewLandsOnceAndEndsItsTransaction(t *testing.T) {
+	for _, autocommit := range []string{"0", "1"} {
+		node := lagging{newNode(t), make(chan repo.View, 1)}
+		server := serve(t, Options{Node: node})
+		other, c := server.withTable(), server.connect("db")
+		c.must("SET autocommit = " + autocommit)
+		earlier, err := node.Read(t.Context(), repo.Need{})
+		require.NoError(t, err)
+		other.must("DELETE FROM t WHERE id = 2")
+		copying := "CREATE TABLE u AS SELECT id FROM t AS OF " + other.moment()
+		node.behind <- earlier
+		c.must(copying)
+		require.Empty(t, node.behind)
+		c.must("ROLLBACK")
+		other.expect("SELECT id FROM u", "1")
+	}
+}
+
 // saving has a write that its leader has taken, and that does not land.
 type saving struct{ repo.Node }
 

@@ -96,3 +96,24 @@ func TestAMergeWithAWinnerGoesByCellAndThePreviewForeseesItsRefusal(t *testing.T
 	}
 	require.Greater(t, min(refusals[true], refusals[false]), 20)
 }
+
+func TestAPreviewLeavesOutOfItsTrialsOnlyWhatCanBreakNothing(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	for definition, violations := range map[string]string{
+		"":                          "0",
+		", KEY (low)":               "0",
+		", UNIQUE (low, high)":      "1",
+		", CHECK (low <= high)":     "1",
+		", sum INT AS (low + high)": "0",
+		", FOREIGN KEY (parent) REFERENCES t (id)": "1",
+	} {
+		c.must("DROP TABLE IF EXISTS p", "CREATE TABLE p (id INT PRIMARY KEY, low INT, high INT, parent INT"+definition+")",
+			"INSERT INTO p (id, low, high) VALUES (1, 1, 9), (2, 0, 0), (3, 1, 1)", "CALL dolt_branch('-f', 'x')", "CALL dolt_branch('-f', 'y')",
+			"UPDATE `db/x`.p SET low = 6 WHERE id = 1", "UPDATE `db/y`.p SET high = 4, parent = 2 WHERE id = 1", "DELETE FROM `db/x`.t WHERE id = 2",
+			"UPDATE `db/x`.p SET low = 7, high = 7 WHERE id = 2", "UPDATE `db/y`.p SET low = 7, high = 7 WHERE id = 3")
+		const conflicts = "SELECT COUNT(violation) > 0 FROM dolt_preview_merge_conflicts('x', 'y', 'p')"
+		require.Equal(t, violations, c.ask(conflicts), definition)
+		require.Equal(t, violations == "1", strings.Contains(c.ask("CALL `db/x`.dolt_merge('y')"), "merge refused"), definition)
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -161,6 +160,10 @@ func TestAValueOfAnyUniqueKeyIsHeldOnce(t *testing.T) {
 		{"n TEXT COLLATE utf8mb4_bin, UNIQUE (n)", "CONCAT(" + long("a") + ", ' ')", long("a"), long("b")},
 		{"n TEXT, UNIQUE (n(4))", "'lock1'", "'lock2'", "'loch'"},
 		{"n TEXT" + lenient + ", UNIQUE (n(8))", "'lock '", "'LOCK'", "'locks'"},
+		{"n TEXT COLLATE utf8mb4_0900_ai_ci, UNIQUE (n(4))", "'lock'", "'löck'", "'löch'"},
+		{"n TEXT COLLATE utf8mb4_0900_ai_ci, UNIQUE (n(4))", "'löck1'", "'lock2'", "'loch'"},
+		{"n VARCHAR(9)" + lenient + ", UNIQUE (n(4))", "'ḻöck1'", "'locķ2'", "'locḩ'"},
+		{"n TEXT" + lenient + ", UNIQUE (n(4))", "CONCAT('löck', " + long("a") + ")", "CONCAT('LOCK', " + long("b") + ")", long("loch")},
 		{"n VARCHAR(9)" + lenient + ", UNIQUE ((CONCAT(n, '')))", "'lock'", "'LÖCK '", "'locks'"},
 	}
 	const take, giveUp = "INSERT INTO u VALUES (%[1]d, %[2]s)", "; DELETE FROM u WHERE id = %[1]d"
@@ -186,24 +189,42 @@ func TestAValueOfAnyUniqueKeyIsHeldOnce(t *testing.T) {
 	}
 }
 
+// Each row's entry stays 'löc', whichever character follows.
 func TestAPrefixThatIsCutElsewhereIsHeldOnce(t *testing.T) {
-	server := serve(t, Options{Node: newNode(t)})
-	a, b := server.withTable(), server.connect("db")
-	a.must("CREATE TABLE u (id INT PRIMARY KEY, n TEXT COLLATE utf8mb4_0900_ai_ci, UNIQUE (n(4)))",
-		"BEGIN", "INSERT INTO u VALUES (1, 'lock')")
-	b.must("INSERT INTO u VALUES (2, 'löck')", "DELETE FROM u WHERE id = 2")
-	answer := a.ask("COMMIT")
-	knownbug.Open(t, "unique-prefix-held-twice", "1213", func(t require.TestingT) { assert.Contains(t, answer, "error 1213") })
+	const change = "UPDATE u SET n = '%s' WHERE id = 1; "
+	passing, changing := fmt.Sprintf(change+change, "löck", "löcx"), fmt.Sprintf(change, "löck")
+	const take = "INSERT INTO u VALUES (2, '%s'); "
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	a := server.withTable()
+	for voter, b := range []testClient{server.connect("db"), serve(t, Options{Node: node}).connect("db")} {
+		for value, want := range map[string]string{"lock": "^error 1213", "loch": "^$"} {
+			taking := fmt.Sprintf(take, value)
+			for _, sides := range [][2]string{
+				{taking, passing}, {passing, taking}, {changing, taking + "DELETE FROM u WHERE id = 2"},
+				{taking + "DELETE FROM u WHERE id = 2", changing}, {"SAVEPOINT s; " + changing + "ROLLBACK TO s", taking},
+			} {
+				a.must("ROLLBACK", "DROP TABLE IF EXISTS u", "CREATE TABLE u (id INT PRIMARY KEY, n TEXT COLLATE utf8mb4_0900_ai_ci, UNIQUE (n(4)))",
+					"INSERT INTO u VALUES (1, 'löcx')", "BEGIN")
+				a.mustAll(strings.TrimSuffix(sides[0], "; "))
+				b.mustAll(strings.TrimSuffix(sides[1], "; "))
+				assert.Regexp(t, want, a.ask("COMMIT"), "%q against voter %d", sides, voter)
+			}
+		}
+	}
 }
 
 func TestManyValuesThatWereGivenUpClashWithNoOthers(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	a, b := server.withTable(), server.connect("db")
-	a.must("CREATE TABLE u (id INT PRIMARY KEY, n TEXT, UNIQUE (n))", "BEGIN",
-		"INSERT INTO u VALUES "+manyRows(1, 20000, "(%d, 'first %[1]d')"), "UPDATE u SET n = CONCAT('second ', id)")
-	b.must("INSERT INTO u VALUES " + manyRows(30001, 200, "(%d, 'other %[1]d')"))
-	answer := a.ask("COMMIT")
-	knownbug.Open(t, "many-given-up-values-clash", "1213", func(t require.TestingT) { assert.NotContains(t, answer, "error") })
+	for _, kind := range []string{"TEXT", "BLOB", "TEXT COLLATE utf8mb4_bin"} {
+		for rival, want := range map[string]string{manyRows(30001, 200, "(%d, 'other %[1]d')"): "^$", "(30001, 'first 777')": "^error 1213"} {
+			a.must("DROP TABLE IF EXISTS u", "CREATE TABLE u (id INT PRIMARY KEY, n "+kind+", UNIQUE (n))", "BEGIN",
+				"INSERT INTO u VALUES "+manyRows(1, 20000, "(%d, 'first %[1]d')"), "UPDATE u SET n = CONCAT('second ', id)")
+			b.must("INSERT INTO u VALUES " + rival)
+			assert.Regexp(t, want, a.ask("COMMIT"), kind)
+		}
+	}
 }
 
 // The transaction counts as the later of the two, and its rows are checked against the keys that there are then.

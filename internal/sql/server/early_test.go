@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -77,4 +79,26 @@ func TestAViewThatWasBehindIsTakenAgainIfNothingWasShownOfIt(t *testing.T) {
 	client.must("DELETE FROM t WHERE id = 1")
 	close(heard)
 	client.refused(sumOfT, 1297, "rolled back")
+}
+
+func TestAWriteWhoseViewWasBehindRunsOnceMoreAndNotEarly(t *testing.T) {
+	node := newNode(t)
+	leader := distantLeader{node.Sequencer(), make(chan repo.EarlyView, 2)}
+	server := serve(t, Options{Node: sequencedNode{node, leader}})
+	client, other, heard := server.withTable(), server.connect("db"), make(chan struct{})
+	close(heard)
+	var views []repo.View
+	for range cap(leader.next) {
+		view, err := node.Read(t.Context(), repo.Need{})
+		require.NoError(t, err)
+		views = append(views, view)
+	}
+	other.must("INSERT INTO t VALUES (3, 30)")
+	for _, view := range views {
+		leader.next <- slowView{view, heard, false}
+	}
+	client.must("UPDATE t SET v = v + 1")
+	require.Len(t, leader.next, 1)
+	(<-leader.next).Release()
+	client.expect(sumOfT, "63")
 }

@@ -132,3 +132,14 @@ func TestANodeThatIsFillingInItsLogGivesItsLastChange(t *testing.T) {
 	c.expect("SELECT kind FROM relaychain_log ORDER BY position DESC LIMIT 1", "delete")
 	c.refused("SELECT kind FROM relaychain_log ORDER BY position DESC LIMIT 2", 1297, "yet to fill in")
 }
+
+func TestABranchAtAHashWaitsUntilTheLogIsFilledIn(t *testing.T) {
+	node := &flooredNode{Node: newNode(t)}
+	c := serve(t, Options{Node: node}).withTable()
+	call := "CALL dolt_branch('back', '" + leftCommit(c) + "')"
+	node.filling.Store(true)
+	node.stuck.Store(true)
+	c.refused(call, 1297, "yet to fill in")
+	node.stuck.Store(false)
+	c.expect(call, "0")
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 	"github.com/relaychain/relaychain/internal/sql/pushcheck"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 func TestAMalformedTableOnOneBranchStopsNoCounter(t *testing.T) {
@@ -232,4 +233,23 @@ func TestAPushIsRefusedOnlyWhileAMergesLossOfATypeStands(t *testing.T) {
 			require.NoError(t, f.check(f.commit("prices", ours, ours, mended)), "the change was then undone on purpose")
 		})
 	}
+}
+
+func TestNoPushedCommitHasAnIndexThatLacksARow(t *testing.T) {
+	f := newFakeClone(t, "cents INT, KEY ix (cents)")
+	start, filled := f.edit(), f.edit("INSERT INTO prices VALUES (2, 50)")
+	push := func(head *commit.Commit) error {
+		had := func(addr chunk.Addr) (bool, error) { return f.pushed[addr], nil }
+		return pushcheck.WithLandmarks(t.Context(), f.made, had, []reflog.Update{{Name: "refs/heads/main", Target: head.Addr}})
+	}
+	lacking := f.commit("prices", start, filled, start)
+	const refusal = "searches would miss rows: index ix (cents, id) has entries that are not those of the rows"
+	assert.ErrorContains(t, push(lacking), refusal)
+	assert.ErrorContains(t, push(f.commit("prices", filled, filled, lacking)), refusal, "its parent could still be read")
+	assert.NoError(t, push(f.commit("prices", filled, filled, start)))
+
+	committed := table.Store{Cache: table.NewCache(1 << 20), Chunks: f.made}
+	err := pushcheck.CheckEdit(t.Context(), committed, f.made, start.Root, lacking.Root)
+	assert.ErrorIs(t, err, reflog.ErrInvalid, "from a follower")
+	assert.ErrorContains(t, err, refusal)
 }

@@ -15,26 +15,26 @@ import (
 // earlier one has removed. The engine tests all that restrict before it runs any action.
 
 // inOrderOfActions is InnoDB's: first the keys that refer to the primary key, and then by name.
-func inOrderOfActions(a, b *link) int {
-	return cmp.Or(cmp.Compare(a.parent.position, b.parent.position), strings.Compare(a.key.Name, b.key.Name))
+func inOrderOfActions(a, b *Link) int {
+	return cmp.Or(cmp.Compare(a.Parent.position, b.Parent.position), strings.Compare(a.Key.Name, b.Key.Name))
 }
 
 // deleteReaches reports whether the ON DELETE actions of some links may change rows of a table.
-func (c *cascade) deleteReaches(links []*link, table string) bool {
+func (c *cascade) deleteReaches(links []*Link, table string) bool {
 	var reached []serial.ForeignKey
 	for _, l := range links {
-		reached = append(reached, l.key)
+		reached = append(reached, l.Key)
 	}
 	for i := 0; i < len(reached); i++ {
 		key := reached[i]
 		if key.OnDelete != serial.ActionCascade && key.OnDelete != serial.ActionSetNull {
 			continue
-		} else if isChild(key, table) {
+		} else if IsChild(key, table) {
 			return true
 		}
-		for _, next := range c.keys {
+		for _, next := range c.Keys {
 			isNext := func(known serial.ForeignKey) bool { return known.Name == next.Name }
-			if key.OnDelete == serial.ActionCascade && isParent(next, key.Child.Table) && !slices.ContainsFunc(reached, isNext) {
+			if key.OnDelete == serial.ActionCascade && IsParent(next, key.Child.Table) && !slices.ContainsFunc(reached, isNext) {
 				reached = append(reached, next)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -70,7 +70,7 @@ func (a *agreement) refusal(fault string) error {
 type entryHasher struct {
 	// ctx has no client's session, since all of them share the sums.
 	ctx   *sql.Context
-	coder *coder
+	coder *coding.Coder
 	index *layout.Index
 	// computed is empty unless the index is searched. Dolt may compute the virtual columns of another differently.
 	computed []int
@@ -83,7 +83,7 @@ type entryHasher struct {
 
 func newEntryHasher(ctx context.Context, l *layout.Layout, index *layout.Index, blobs layout.Blobs) *entryHasher {
 	h := &entryHasher{
-		ctx: sql.NewContext(calendar.WithView(ctx, nil)), coder: newCoder(l, index.Name, blobs), index: index,
+		ctx: coding.ContextForKeys(ctx, l), coder: coding.NewCoder(l, index.Name, blobs), index: index,
 		values: make(sql.Row, len(l.Columns)),
 	}
 	if index.Searchable {
@@ -98,7 +98,11 @@ func (h *entryHasher) ofRow(stored tree.Entry) (_ []byte, err error) {
 		return nil, err
 	}
 	if len(h.computed) > 0 {
-		if h.values, err = h.coder.decodeForKeys(h.ctx, row, h.computed); err != nil {
+		if h.values, err = h.coder.DecodeForKeys(h.ctx, row, h.computed); err != nil {
+			// Only Dolt can have written such a row. A read of its value fails, so no search goes wrong by it.
+			if key, doltErr := h.coder.KeyByDolt(h.ctx, h.index, row); doltErr == nil {
+				return h.ofKey(key)
+			}
 			return nil, err
 		}
 	}
@@ -120,7 +124,7 @@ func (h *entryHasher) ofKey(key tuple.Tuple) ([]byte, error) {
 	h.hashed = h.hashed[:0]
 	for i := range h.index.Fields {
 		part := &h.index.Fields[i]
-		field, err := part.Inline(h.ctx, h.coder.blobs, key.Field(i))
+		field, err := part.Inline(h.ctx, h.coder.Blobs, key.Field(i))
 		switch {
 		case err != nil:
 			return nil, err
@@ -137,6 +141,6 @@ func (h *entryHasher) ofKey(key tuple.Tuple) ([]byte, error) {
 
 // mayBeComputedOtherwise is true only of values that no search looks for in the index.
 func (h *entryHasher) mayBeComputedOtherwise(part *layout.KeyField, field []byte) bool {
-	return h.coder.layout.Columns[part.Column].Virtual &&
-		(!h.index.Searchable || h.index.HasJSONText && oddNumber.Match(bytes.TrimSuffix(field, []byte{0})))
+	return part.Column >= 0 && h.coder.Layout.Columns[part.Column].Virtual &&
+		(!h.index.Searchable || h.index.HasJSONText && coding.OddNumber.Match(bytes.TrimSuffix(field, []byte{0})))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -22,7 +23,7 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if err != nil {
 		return err
 	}
-	definition := table.layout.Definition()
+	definition := table.Layout.Definition()
 	if err := change(definition); err != nil {
 		return err
 	}
@@ -30,56 +31,61 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if err != nil {
 		return err
 	}
-	if err := checkAgainstQueries(ctx, table.layout, l); err != nil {
+	if err := CheckAgainstQueries(ctx, table.Layout, l); err != nil {
 		return err
 	}
 	next, err := t.reindexed(ctx, table, l)
 	if err != nil {
 		return err
 	}
-	if err := t.testNewChecks(ctx, table.layout, next.layout); err != nil {
+	if err := t.testNewChecks(ctx, table.Layout, next.Layout); err != nil {
 		return err
 	}
-	if err := t.root.redefine(ctx, t.name, next); err != nil {
+	if err := t.Root.redefine(ctx, t.name, next); err != nil {
 		return err
 	}
-	t.layout = next.layout
+	t.layout = next.Layout
 	return nil
 }
 
 // reindexed gives a version of the table another layout for the same rows.
-func (t *Table) reindexed(ctx *sql.Context, table *contents, l *layout.Layout) (_ *contents, err error) {
-	next := table.copy()
-	next.layout = l
-	next.maps = next.maps[:1]
+func (t *Table) reindexed(ctx *sql.Context, table *Contents, l *layout.Layout) (_ *Contents, err error) {
+	next := table.Copy()
+	next.Layout = l
+	next.Maps = next.Maps[:1]
 	var prefixed []int
-	for _, index := range next.layout.Indexes {
-		same := slices.IndexFunc(table.layout.Indexes, func(old *layout.Index) bool {
-			return sameEntries(table.layout, old, next.layout, index)
+	for _, index := range next.Layout.Indexes {
+		same := slices.IndexFunc(table.Layout.Indexes, func(old *layout.Index) bool {
+			return sameEntries(table.Layout, old, next.Layout, index)
 		})
 		var entries edits.Map
 		// An index that comes into doubt has never been compared with the rows, and would be sealed with its next edit.
-		if same >= 0 && (table.layout.MayDisagree(table.layout.Indexes[same]) || !next.layout.MayDisagree(index)) {
-			entries, err = t.keepIndex(ctx, table.maps[1+same], next.layout, index)
+		if same >= 0 && (table.Layout.MayDisagree(table.Layout.Indexes[same]) || !next.Layout.MayDisagree(index)) {
+			entries, err = t.keepIndex(ctx, table.Maps[1+same], next.Layout, index)
 		} else {
 			entries, err = t.buildIndex(ctx, next, index)
 		}
 		if err != nil {
 			return nil, err
 		}
-		next.maps = append(next.maps, entries)
+		next.Maps = append(next.Maps, entries)
 		if same < 0 && index.Unique && index.HasPrefix {
-			prefixed = append(prefixed, len(next.maps)-2)
+			prefixed = append(prefixed, len(next.Maps)-2)
 		}
 	}
 	return next, t.checkPrefixes(ctx, next, prefixed)
+}
+
+// Reindexed gives a version of the named table a layout that stores rows alike, and builds the indexes that are new.
+func (r *Root) Reindexed(ctx *sql.Context, name string, table *Contents, l *layout.Layout) (*Contents, error) {
+	return (&Table{Root: r, name: name}).reindexed(ctx, table, l)
 }
 
 // keepIndex takes entries over into a layout. If that leaves no sign that they may disagree with the rows, this is the
 // last chance to compare them.
 func (t *Table) keepIndex(ctx *sql.Context, entries edits.Map, l *layout.Layout, index *layout.Index) (_ edits.Map, err error) {
 	if entries.AwaitsAudit() && !l.MayDisagree(index) {
-		_, err = entries.Tree(ctx, &t.root.storage, index)
+		_, err = entries.Tree(ctx, &t.Root.Storage, index)
 	}
 	return entries, err
 }
@@ -90,13 +96,13 @@ func (t *Table) testNewChecks(ctx *sql.Context, old, next *layout.Layout) error 
 	if len(next.Message.Checks) <= known {
 		return nil
 	}
-	c := newCoder(next, t.name, &t.root.storage)
+	c := coding.NewCoder(next, t.name, &t.Root.Storage)
 	return t.eachRow(ctx, func(row layout.Row) error {
 		values, err := c.Decode(ctx, row)
 		if err != nil {
 			return err
 		}
-		return c.testChecksFrom(ctx, known, values)
+		return c.TestChecksFrom(ctx, known, values)
 	})
 }
 
@@ -114,7 +120,7 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 
 // AsAltered describes the table for the planning of an ALTER TABLE.
 func (t *Table) AsAltered(ctx *sql.Context) (tabledef.Altered, error) {
-	l, altered := t.currentLayout(), tabledef.Altered{Columns: t.Schema(ctx)}
+	l, altered := t.CurrentLayout(), tabledef.Altered{Columns: t.Schema(ctx)}
 	for _, index := range append([]*layout.Index{l.Primary}, l.Indexes...) {
 		key := tabledef.TableKey{Name: index.Name, Primary: index == l.Primary, Unique: index.Unique}
 		for _, column := range index.Declared {
@@ -127,18 +133,18 @@ func (t *Table) AsAltered(ctx *sql.Context) (tabledef.Altered, error) {
 	for _, check := range l.Message.Checks {
 		altered.Checks = append(altered.Checks, check.Name)
 	}
-	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
+	keys, err := t.Root.LoadForeignKeys(ctx, t.Root.ForeignKeys)
 	for _, key := range keys {
 		for _, end := range []serial.ForeignKeyEnd{key.Child, key.Parent} {
 			if !strings.EqualFold(end.Table, t.name) {
 				continue
 			}
-			if e, err := t.root.end(
+			if e, err := t.Root.end(
 				ctx,
 				key.Name,
 				end,
 			); err == nil &&
-				e.table != nil { // or else it has no index to lose
+				e.Table != nil { // or else it has no index to lose
 				altered.Links = append(altered.Links, tabledef.TableKey{Name: key.Name, Columns: e.stored().Columns})
 			}
 		}
@@ -152,7 +158,7 @@ func (t *Table) EndCounter(ctx *sql.Context) (next uint64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	return table.autoIncrement, t.alter(ctx, func(d *layout.Definition) error {
+	return table.AutoIncrement, t.alter(ctx, func(d *layout.Definition) error {
 		for i := range d.Columns {
 			d.Columns[i].AutoIncrement = false
 		}
@@ -160,8 +166,8 @@ func (t *Table) EndCounter(ctx *sql.Context) (next uint64, _ error) {
 	})
 }
 
-// indexesCounter reports whether a key starts with an AUTO_INCREMENT column.
-func indexesCounter(d *layout.Definition) bool {
+// IndexesCounter reports whether a key starts with an AUTO_INCREMENT column.
+func IndexesCounter(d *layout.Definition) bool {
 	at := slices.IndexFunc(d.Columns, func(c serial.Column) bool { return c.AutoIncrement })
 	leads := func(tags []uint64) bool { return at >= 0 && len(tags) > 0 && tags[0] == d.Columns[at].Tag }
 	return leads(d.PrimaryKey) ||
@@ -212,7 +218,7 @@ func (t *Table) ShouldBuildIndex(*sql.Context, sql.IndexDef) (bool, error) { ret
 // rewrite the table. It is shown no rows, since it cannot compute the virtual columns beside a new expression.
 func (t *Table) BuildIndex(*sql.Context, sql.IndexDef) (sql.RowInserter, error) {
 	t.rewritten = true
-	return ignoreRows{&editor{table: t}}, nil
+	return ignoreRows{&Editor{Table: t}}, nil
 }
 
 type ignoreRows struct{ sql.RowInserter }
@@ -227,8 +233,8 @@ func (t *Table) DropIndex(ctx *sql.Context, name string) error {
 			return sql.ErrIndexNotFound.New(name)
 		}
 		nameHiddenColumns(d)
-		wasIndexed := indexesCounter(d)
-		if d.Indexes = slices.Delete(d.Indexes, i, i+1); wasIndexed && !indexesCounter(d) {
+		wasIndexed := IndexesCounter(d)
+		if d.Indexes = slices.Delete(d.Indexes, i, i+1); wasIndexed && !IndexesCounter(d) {
 			return sql.ErrWrongAutoKey.New()
 		}
 		return nil
@@ -333,7 +339,7 @@ func (t *Table) ModifyDefaultCollation(ctx *sql.Context, collation sql.Collation
 func (t *Table) HasTargetRowSize() bool { return t.GetTargetRowSize() != serial.DefaultTargetRowSize }
 
 // GetTargetRowSize implements sql.TargetRowSizeTable.
-func (t *Table) GetTargetRowSize() uint64 { return uint64(t.currentLayout().TargetRowSize()) }
+func (t *Table) GetTargetRowSize() uint64 { return uint64(t.CurrentLayout().TargetRowSize()) }
 
 // ModifyTargetRowSize implements sql.TargetRowSizeAlterableTable.
 func (t *Table) ModifyTargetRowSize(ctx *sql.Context, size uint64) error {

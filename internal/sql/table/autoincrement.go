@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -60,63 +61,63 @@ type drawn struct {
 // maxRowsAhead bounds a draw for a statement whose rows are not counted.
 const maxRowsAhead = 1 << 16
 
-// expectRows keeps the values of an INSERT ... VALUES consecutive, as in MySQL, since drivers work out the other keys
+// ExpectRows keeps the values of an INSERT ... VALUES consecutive, as in MySQL, since drivers work out the other keys
 // from the first.
-func (t *Table) expectRows(count int) {
-	t.root.giveBack()
-	t.root.drawn = drawn{table: t.name, rows: uint64(count)} //nolint:gosec // a count of rows
+func (t *Table) ExpectRows(count int) {
+	t.Root.giveBack()
+	t.Root.drawn = drawn{table: t.name, rows: uint64(count)} //nolint:gosec // a count of rows
 }
 
 // giveBack ends a statement's draws.
 func (r *Root) giveBack() {
 	if d := r.drawn; d.next < d.end {
-		r.store.Counters.GiveBack(d.table, d.next, d.end)
+		r.Store.Counters.GiveBack(d.table, d.next, d.end)
 	}
 	r.drawn = drawn{}
 }
 
 // draws gives those of the statement for this table.
 func (t *Table) draws() *drawn {
-	if t.root.drawn.table != t.name {
-		t.root.giveBack()
-		t.root.drawn.table = t.name
+	if t.Root.drawn.table != t.name {
+		t.Root.giveBack()
+		t.Root.drawn.table = t.name
 	}
-	return &t.root.drawn
+	return &t.Root.drawn
 }
 
-func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
+func (t *Table) nextValue(ctx *sql.Context, table *Contents) (uint64, error) {
 	d := t.draws()
 	if d.step == 0 {
 		d.step, d.offset = seriesOf(ctx)
 	}
-	d.next = max(d.next, table.autoIncrement)
+	d.next = max(d.next, table.AutoIncrement)
 	if d.next >= d.end || d.gap() >= d.end-d.next {
 		if err := t.draw(ctx, table); err != nil {
 			return 0, err
 		}
 	}
 	value := d.next + d.gap()
-	if value > table.layout.MaxAutoIncrement {
+	if value > table.Layout.MaxAutoIncrement {
 		return 0, ErrCounterExhausted
 	}
 	d.next = value + 1
 	return value, nil
 }
 
-func (t *Table) draw(ctx *sql.Context, table *contents) error {
-	d := &t.root.drawn
+func (t *Table) draw(ctx *sql.Context, table *Contents) error {
+	d := &t.Root.drawn
 	d.rows = max(d.rows, 1)
 	if t.drawSpare(table) {
 		return nil
 	}
 	want := Draw{
-		Table: t.name, AtLeast: max(d.next, table.autoIncrement), Count: d.rows * d.step, Limit: table.layout.MaxAutoIncrement,
+		Table: t.name, AtLeast: max(d.next, table.AutoIncrement), Count: d.rows * d.step, Limit: table.Layout.MaxAutoIncrement,
 	}
 	var renamed *Renamed
-	if table.layout.AutoIncrement >= 0 {
-		renamed = &Renamed{base: t.root.base.addr, own: t.root.tablesOf(t.root.base), name: t.name, layout: table.layout}
+	if table.Layout.AutoIncrement >= 0 {
+		renamed = &Renamed{base: t.Root.Base.Addr, own: t.Root.TablesOf(t.Root.Base), name: t.name, layout: table.Layout}
 	}
-	first, err := t.root.store.Counters.Draw(ctx, want, renamed)
+	first, err := t.Root.Store.Counters.Draw(ctx, want, renamed)
 	if err == nil {
 		d.next, d.end, d.rows = first, first+want.Count, min(2*d.rows, maxRowsAhead)
 	}
@@ -125,13 +126,13 @@ func (t *Table) draw(ctx *sql.Context, table *contents) error {
 
 // drawSpare takes values that an earlier run of the statement drew. They must be above those of the rows that this run can
 // see, or a row would have a lower key than the one that it was computed from.
-func (t *Table) drawSpare(table *contents) (found bool) {
-	for d := &t.root.drawn; ; {
-		from, to := t.root.store.Counters.Spare(t.name)
+func (t *Table) drawSpare(table *Contents) (found bool) {
+	for d := &t.Root.drawn; ; {
+		from, to := t.Root.Store.Counters.Spare(t.name)
 		if to == 0 {
 			return false
 		}
-		if from >= table.autoIncrement && (to-from)/d.step >= d.rows {
+		if from >= table.AutoIncrement && (to-from)/d.step >= d.rows {
 			d.next, d.end = from, to
 			return true
 		}
@@ -191,7 +192,7 @@ func (c Commit) nextNamed(ctx context.Context, tables tree.Tree, name string) (u
 		return 0, err
 	}
 	if table, found := c.Cache.tables.Get(addr); found {
-		return table.autoIncrement, nil
+		return table.AutoIncrement, nil
 	}
 	data, err := c.Chunks.Get(ctx, addr)
 	if err != nil {
@@ -227,22 +228,22 @@ func nextAfter(l *layout.Layout, row layout.Row) uint64 {
 
 // PeekNextAutoIncrementValue implements sql.AutoIncrementGetter.
 func (t *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
-	table, err := t.current(ctx)
+	table, err := t.Current(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if table.layout.AutoIncrement < 0 {
+	if table.Layout.AutoIncrement < 0 {
 		return 0, sql.ErrNoAutoIncrementCol
 	}
-	return min(max(table.autoIncrement, t.root.store.Counters.Peek(t.name)), table.layout.MaxAutoIncrement), nil
+	return min(max(table.AutoIncrement, t.Root.Store.Counters.Peek(t.name)), table.Layout.MaxAutoIncrement), nil
 }
 
 // GetNextAutoIncrementValue implements sql.AutoIncrementTable. With a given value, it only takes note of that.
 func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, error) {
-	var table *contents
+	var table *Contents
 	var err error
-	if w := t.root.writers[t.name]; w != nil {
-		table = w.table
+	if w := t.Root.writers[t.name]; w != nil {
+		table = w.Table
 	} else if table, err = t.writable(ctx); err != nil {
 		return 0, err
 	}
@@ -254,8 +255,8 @@ func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 		return 0, err
 	}
 	value := converted.(uint64)
-	if table.layout.AutoIncrement < 0 || value <= table.layout.MaxAutoIncrement { // else the row is about to be refused
-		t.root.store.Counters.Skip(t.name, successor(value))
+	if table.Layout.AutoIncrement < 0 || value <= table.Layout.MaxAutoIncrement { // else the row is about to be refused
+		t.Root.Store.Counters.Skip(t.name, successor(value))
 	}
 	return value, nil
 }
@@ -271,12 +272,12 @@ type autoIncrementSetter struct{ table *Table }
 func (s autoIncrementSetter) SetAutoIncrementValue(ctx *sql.Context, next uint64) error {
 	t := s.table
 	table, err := t.writable(ctx)
-	if err != nil || next <= table.autoIncrement {
+	if err != nil || next <= table.AutoIncrement {
 		return err
 	}
-	table = table.copy()
-	table.autoIncrement = next
-	t.root.set(t.name, table)
+	table = table.Copy()
+	table.AutoIncrement = next
+	t.Root.Set(t.name, table)
 	return nil
 }
 
@@ -285,3 +286,17 @@ func (autoIncrementSetter) AcquireAutoIncrementLock(*sql.Context) (func(), error
 }
 
 func (autoIncrementSetter) Close(*sql.Context) error { return nil }
+
+// CounterBits gives the bits of an AUTO_INCREMENT value.
+func CounterBits(value any) (key uint64, isNegative bool) {
+	switch v := value.(type) {
+	case uint64:
+		return v, false
+	case float32:
+		value = int64(math.Round(float64(v)))
+	case float64:
+		value = int64(math.Round(v))
+	}
+	n, _ := coerce.Int64(value)
+	return uint64(n), n < 0 //nolint:gosec // the bits are wanted
+}

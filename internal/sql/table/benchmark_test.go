@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"fmt"
@@ -10,6 +10,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 // BenchmarkTransaction writes a million rows in key order, with random keys in a secondary index.
@@ -20,17 +22,17 @@ func BenchmarkTransaction(b *testing.B) {
 	} {
 		b.Run(fmt.Sprintf("%d MB/%d rows a statement", setting.memory>>20, setting.perStatement), func(b *testing.B) {
 			for b.Loop() {
-				f := newFixture(b)
-				f.store.EditMemory = setting.memory
-				s := f.open(f.commit(chunk.Addr{},
+				f := tabletest.New(b)
+				f.Store.EditMemory = setting.memory
+				s := f.Open(f.Commit(chunk.Addr{},
 					"CREATE TABLE t (id INT PRIMARY KEY, tile INT, name VARCHAR(40), KEY (tile))"))
 				for first := 0; first < rows; first += setting.perStatement {
-					s.insert("t", setting.perStatement, func(i int) sql.Row {
+					s.Insert("t", setting.perStatement, func(i int) sql.Row {
 						return sql.Row{int32(first + i), rand.Int32(), "a place on the map"}
 					})
 				}
-				s.flush()
-				_, puts := f.chunks.Calls()
+				s.MustFlush()
+				_, puts := f.Chunks.Calls()
 				b.ReportMetric(float64(puts), "chunks")
 			}
 		})
@@ -40,13 +42,13 @@ func BenchmarkTransaction(b *testing.B) {
 // BenchmarkOpenAndGet is what a query on the fast path costs here, with everything cached.
 func BenchmarkOpenAndGet(b *testing.B) {
 	const rows = 100_000
-	f := newFixture(b)
+	f := tabletest.New(b)
 	addr, ctx := manyThings(f, rows), sql.NewContext(b.Context())
 	b.ReportAllocs()
 	for b.Loop() {
-		root, _ := Open(ctx, f.store, addr)
-		table, _, _ := root.Table(ctx, "db", "t")
-		found, _ := table.Select(ctx, Query{
+		root, _ := table.Open(ctx, f.Store, addr)
+		t, _, _ := root.Table(ctx, "db", "t")
+		found, _ := t.Select(ctx, table.Query{
 			Equal: [][]byte{tuple.AppendUint(nil, rand.Uint64N(rows), 4)}, Columns: []int{2},
 		})
 		if ok, err := found.Advance(ctx); !ok {

@@ -8,6 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -16,28 +17,28 @@ import (
 type indexBuilder struct {
 	name    string
 	storage *edits.Storage
-	table   *contents
+	table   *Contents
 	index   *layout.Index
 	rows    tree.Tree
 	shares  int
 }
 
 // buildIndex also settles the rows of table, which is the version being made.
-func (t *Table) buildIndex(ctx *sql.Context, table *contents, index *layout.Index) (_ edits.Map, err error) {
+func (t *Table) buildIndex(ctx *sql.Context, table *Contents, index *layout.Index) (_ edits.Map, err error) {
 	const worthAShare = 4096
-	storage := &t.root.storage
-	t.root.protectRead(t.name, table.layout, table.layout.Primary, []span{newSpan(nil)})
-	if table.maps[0], err = table.maps[0].Settle(ctx, storage, table.layout.Primary); err != nil {
+	storage := &t.Root.Storage
+	t.Root.protectRead(t.name, table.Layout, table.Layout.Primary, []Span{NewSpan(nil)})
+	if table.Maps[0], err = table.Maps[0].Settle(ctx, storage, table.Layout.Primary); err != nil {
 		return edits.Map{}, err
 	}
 	b := indexBuilder{name: t.name, storage: storage, table: table, index: index, shares: 1}
-	if b.rows, err = table.maps[0].Tree(ctx, storage, table.layout.Primary); err != nil {
+	if b.rows, err = table.Maps[0].Tree(ctx, storage, table.Layout.Primary); err != nil {
 		return edits.Map{}, err
 	}
-	if !table.layout.HasVirtual { // whose expressions may use the session
+	if !table.Layout.HasVirtual { // whose expressions may use the session
 		b.shares = max(min(int(b.rows.Count()/worthAShare), parallel.BulkWays()), 1)
 	}
-	entries, err := edits.Build(ctx, storage, index, maxBatchesPending*t.root.store.EditMemory, b.shares,
+	entries, err := edits.Build(ctx, storage, index, maxBatchesPending*t.Root.Store.EditMemory, b.shares,
 		func(share int, put edits.Put) error { return b.putEntries(ctx, share, put) })
 	if err != nil || !index.Unique {
 		return entries, err
@@ -46,11 +47,11 @@ func (t *Table) buildIndex(ctx *sql.Context, table *contents, index *layout.Inde
 }
 
 func (b *indexBuilder) putEntries(ctx *sql.Context, share int, put edits.Put) error {
-	l := b.table.layout
-	coder, value := newCoder(l, b.name, b.storage), noValue()
+	l := b.table.Layout
+	coder, value := coding.NewCoder(l, b.name, b.storage), NoValue()
 	var key tuple.Tuple
 	first, end := b.shareOf(share)
-	return eachEntry(ctx, b.rows, first, end, func(row layout.Row) (err error) {
+	return EachEntry(ctx, b.rows, first, end, func(row layout.Row) (err error) {
 		if err := row.Check(); err != nil {
 			return err
 		}
@@ -80,7 +81,7 @@ func (b *indexBuilder) checkUnique(ctx *sql.Context, entries edits.Map) error {
 	err = parallel.EachInBulk(b.shares, func(share int) error {
 		var previous tuple.Tuple
 		first, end := b.shareOf(share)
-		errs[share] = eachEntry(ctx, sorted, max(first, 1)-1, end, func(entry layout.Row) error {
+		errs[share] = EachEntry(ctx, sorted, max(first, 1)-1, end, func(entry layout.Row) error {
 			if previous != nil && !b.index.HasNull(previous) &&
 				b.index.Order[:len(b.index.Declared)].Compare(previous, entry.Key) == 0 {
 				return b.duplicate(ctx, previous)
@@ -100,7 +101,7 @@ func (b *indexBuilder) checkUnique(ctx *sql.Context, entries edits.Map) error {
 func (b *indexBuilder) checkTwins(ctx *sql.Context, entries edits.Map, sorted tree.Tree) error {
 	finder := edits.NewWriter(b.storage, b.index, entries, 0)
 	defer finder.Abandon()
-	return eachEntry(ctx, sorted, 0, sorted.Count(), func(entry layout.Row) error {
+	return EachEntry(ctx, sorted, 0, sorted.Count(), func(entry layout.Row) error {
 		if b.index.HasNull(entry.Key) || edits.IsPlain(b.index, entry.Key) {
 			return nil
 		}
@@ -113,17 +114,17 @@ func (b *indexBuilder) checkTwins(ctx *sql.Context, entries edits.Map, sorted tr
 }
 
 func (b *indexBuilder) duplicate(ctx *sql.Context, entry tuple.Tuple) error {
-	l := b.table.layout
-	row, err := b.table.maps[0].Find(ctx, b.storage, l.Primary, b.index.AppendRowKey(nil, entry))
+	l := b.table.Layout
+	row, err := b.table.Maps[0].Find(ctx, b.storage, l.Primary, b.index.AppendRowKey(nil, entry))
 	if err != nil {
 		return err
 	}
-	return errDuplicate(ctx, newCoder(l, b.name, b.storage), l, b.index, row)
+	return errDuplicate(ctx, coding.NewCoder(l, b.name, b.storage), l, b.index, row)
 }
 
-// eachEntry visits the entries with the numbers from first to end, without filling the cache. Each is valid only
+// EachEntry visits the entries with the numbers from first to end, without filling the cache. Each is valid only
 // during its visit.
-func eachEntry(ctx *sql.Context, t tree.Tree, first, end uint64, visit func(layout.Row) error) error {
+func EachEntry(ctx *sql.Context, t tree.Tree, first, end uint64, visit func(layout.Row) error) error {
 	const betweenResets = 512
 	t.Source.Scratch = new(tree.Scratch)
 	defer t.Source.Scratch.Reset()
@@ -144,4 +145,13 @@ func eachEntry(ctx *sql.Context, t tree.Tree, first, end uint64, visit func(layo
 		}
 	}
 	return ctx.Err()
+}
+
+// EachRow visits the stored rows of a version in order.
+func (r *Root) EachRow(ctx *sql.Context, table *Contents, visit func(layout.Row) error) error {
+	rows, err := table.Maps[0].Tree(ctx, &r.Storage, table.Layout.Primary)
+	if err != nil {
+		return err
+	}
+	return EachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error { return cmp.Or(visit(row), ctx.Err()) })
 }

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 const createPairs = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)"
@@ -23,42 +24,42 @@ func pair(id int) sql.Row {
 func TestScatteredWritesAreLinear(t *testing.T) {
 	const rows = 60_000
 	indexes := []string{"CREATE UNIQUE INDEX a ON t (a)", "CREATE INDEX b ON t (b)"}
-	inOrder := newFixture(t)
-	s := inOrder.open(inOrder.commit(chunk.Addr{}, append([]string{createPairs}, indexes...)...))
-	s.insert("t", rows, pair)
-	want := s.flush()
-	_, once := inOrder.chunks.Calls()
+	inOrder := tabletest.New(t)
+	s := inOrder.Open(inOrder.Commit(chunk.Addr{}, append([]string{createPairs}, indexes...)...))
+	s.Insert("t", rows, pair)
+	want := s.MustFlush()
+	_, once := inOrder.Chunks.Calls()
 
 	shuffled := rand.New(rand.NewPCG(1, 2)).Perm(rows)
-	load := func(s *session, perStatement int) {
+	load := func(s *tabletest.Session, perStatement int) {
 		for first := 0; first < rows; first += perStatement {
-			s.insert("t", perStatement, func(i int) sql.Row { return pair(shuffled[first+i]) })
+			s.Insert("t", perStatement, func(i int) sql.Row { return pair(shuffled[first+i]) })
 		}
 	}
-	for name, write := range map[string]func(*session){
-		"one statement":   func(s *session) { s.must(indexes...); load(s, rows) },
-		"many statements": func(s *session) { s.must(indexes...); load(s, 200) },
-		"indexes last":    func(s *session) { load(s, rows); s.must(indexes...) },
-		"update": func(s *session) {
-			s.must(indexes...)
+	for name, write := range map[string]func(*tabletest.Session){
+		"one statement":   func(s *tabletest.Session) { s.Must(indexes...); load(s, rows) },
+		"many statements": func(s *tabletest.Session) { s.Must(indexes...); load(s, 200) },
+		"indexes last":    func(s *tabletest.Session) { load(s, rows); s.Must(indexes...) },
+		"update": func(s *tabletest.Session) {
+			s.Must(indexes...)
 			load(s, rows)
-			s.must("UPDATE t SET b = b + 500", "UPDATE t SET b = b - 500")
+			s.Must("UPDATE t SET b = b + 500", "UPDATE t SET b = b - 500")
 		},
-		"rewrite": func(s *session) {
-			s.must(indexes...)
+		"rewrite": func(s *tabletest.Session) {
+			s.Must(indexes...)
 			load(s, rows)
-			s.must("ALTER TABLE t ADD c INT FIRST", "ALTER TABLE t DROP c")
+			s.Must("ALTER TABLE t ADD c INT FIRST", "ALTER TABLE t DROP c")
 		},
 	} {
-		f := newFixture(t)
-		f.store.EditMemory = 64 << 10
-		s := f.open(f.commit(chunk.Addr{}, createPairs))
+		f := tabletest.New(t)
+		f.Store.EditMemory = 64 << 10
+		s := f.Open(f.Commit(chunk.Addr{}, createPairs))
 		write(s)
-		require.Equal(t, want, s.flush(), name)
-		_, puts := f.chunks.Calls()
+		require.Equal(t, want, s.MustFlush(), name)
+		_, puts := f.Chunks.Calls()
 		require.Less(t, puts, 6*once, name) // the rewrites make the table three times
 
-		named, err := os.ReadDir(f.store.Files.Dir)
+		named, err := os.ReadDir(f.Store.Files.Dir)
 		require.NoError(t, err)
 		require.Empty(t, named)
 	}
@@ -66,55 +67,55 @@ func TestScatteredWritesAreLinear(t *testing.T) {
 
 func TestDuplicatesAreFoundOnDisk(t *testing.T) {
 	const rows = 20_000
-	f := newFixture(t)
-	f.store.EditMemory = 16 << 10
-	s := f.open(f.commit(chunk.Addr{}, createPairs, "CREATE UNIQUE INDEX a ON t (a)"))
+	f := tabletest.New(t)
+	f.Store.EditMemory = 16 << 10
+	s := f.Open(f.Commit(chunk.Addr{}, createPairs, "CREATE UNIQUE INDEX a ON t (a)"))
 	shuffled := rand.New(rand.NewPCG(3, 4)).Perm(rows)
-	s.insert("t", rows, func(i int) sql.Row { return pair(shuffled[i]) })
-	spilled := f.store.Files.Size()
+	s.Insert("t", rows, func(i int) sql.Row { return pair(shuffled[i]) })
+	spilled := f.Store.Files.Size()
 	require.Positive(t, spilled)
 
-	inserter := s.table("t").Inserter(s.ctx)
+	inserter := s.MustTable("t").Inserter(s.Ctx)
 	for id := range rows {
-		require.True(t, sql.ErrPrimaryKeyViolation.Is(inserter.Insert(s.ctx, sql.Row{int32(id), nil, nil})))
-		require.True(t, sql.ErrUniqueKeyViolation.Is(inserter.Insert(s.ctx, sql.Row{int32(-1), pair(id)[1], nil})))
-		require.NoError(t, inserter.Insert(s.ctx, pair(rows+shuffled[id])))
+		require.True(t, sql.ErrPrimaryKeyViolation.Is(inserter.Insert(s.Ctx, sql.Row{int32(id), nil, nil})))
+		require.True(t, sql.ErrUniqueKeyViolation.Is(inserter.Insert(s.Ctx, sql.Row{int32(-1), pair(id)[1], nil})))
+		require.NoError(t, inserter.Insert(s.Ctx, pair(rows+shuffled[id])))
 	}
-	require.NoError(t, inserter.DiscardChanges(s.ctx, os.ErrInvalid))
-	require.Equal(t, spilled, f.store.Files.Size(), "a failed statement frees its own files, and no others")
-	require.Equal(t, fmt.Sprint(rows), s.ask("SELECT COUNT(DISTINCT a) FROM t"))
+	require.NoError(t, inserter.DiscardChanges(s.Ctx, os.ErrInvalid))
+	require.Equal(t, spilled, f.Store.Files.Size(), "a failed statement frees its own files, and no others")
+	require.Equal(t, fmt.Sprint(rows), s.Ask("SELECT COUNT(DISTINCT a) FROM t"))
 
 	// Neighbours in the new index may be in the shares of different cores.
 	for _, twin := range []int{0, rows / 4, rows / 2, rows - 2} {
-		s.must("UPDATE t SET b = id", fmt.Sprintf("UPDATE t SET b = %d WHERE id = %d", max(twin-1, 1), twin))
-		require.Contains(t, s.ask("CREATE UNIQUE INDEX b ON t (b)"), fmt.Sprintf("[%d]", max(twin-1, 1)))
+		s.Must("UPDATE t SET b = id", fmt.Sprintf("UPDATE t SET b = %d WHERE id = %d", max(twin-1, 1), twin))
+		require.Contains(t, s.Ask("CREATE UNIQUE INDEX b ON t (b)"), fmt.Sprintf("[%d]", max(twin-1, 1)))
 	}
-	s.must("UPDATE t SET b = NULL WHERE id > 100", "CREATE UNIQUE INDEX b ON t (b)")
+	s.Must("UPDATE t SET b = NULL WHERE id > 100", "CREATE UNIQUE INDEX b ON t (b)")
 }
 
 func TestTemporaryFilesHaveALimit(t *testing.T) {
-	f := newFixture(t)
-	s := f.open(f.commit(chunk.Addr{}, createPairs))
-	s.insert("t", 10_000, pair)
-	f.store.EditMemory, f.store.Files.MaxBytes, f.store.Files.ErrTooLarge = 4<<10, 50_000, os.ErrInvalid
-	require.Contains(t, f.open(s.flush()).ask("CREATE INDEX a ON t (a)"), "50000 bytes of temporary files")
-	require.Zero(t, f.store.Files.Size())
+	f := tabletest.New(t)
+	s := f.Open(f.Commit(chunk.Addr{}, createPairs))
+	s.Insert("t", 10_000, pair)
+	f.Store.EditMemory, f.Store.Files.MaxBytes, f.Store.Files.ErrTooLarge = 4<<10, 50_000, os.ErrInvalid
+	require.Contains(t, f.Open(s.MustFlush()).Ask("CREATE INDEX a ON t (a)"), "50000 bytes of temporary files")
+	require.Zero(t, f.Store.Files.Size())
 }
 
 // Whether a value is in a blob depends on the rest of its row, also when an update has not read it.
 func TestKeptValuesAreStoredAsNewOnesAre(t *testing.T) {
 	const create = `CREATE TABLE t (id INT PRIMARY KEY, pad VARCHAR(3000), a TEXT, b BLOB, c TEXT, d TEXT,
 		size INT AS (LENGTH(c)) STORED, other INT DEFAULT (LENGTH(d)), CHECK (d IS NOT NULL))`
-	f := newFixture(t)
-	empty := f.commit(chunk.Addr{}, create)
+	f := tabletest.New(t)
+	empty := f.Commit(chunk.Addr{}, create)
 	for _, size := range []int{0, 20, 21, 900, 2046, 2047, 2048, 2049, 2300, 9000} {
 		with := func(pad int) chunk.Addr {
-			return f.commit(empty, fmt.Sprintf(`INSERT INTO t (id, pad, a, b, c, d)
+			return f.Commit(empty, fmt.Sprintf(`INSERT INTO t (id, pad, a, b, c, d)
 				VALUES (1, REPEAT('p', %d), REPEAT('a', %d), REPEAT('b', 1000), 'cc', 'ddd')`, pad, size))
 		}
 		for _, pads := range [][2]int{{0, 1005}, {1020, 0}, {2500, 1000}, {0, 2500}} {
 			update := fmt.Sprintf("UPDATE t SET pad = REPEAT('p', %d), other = DEFAULT", pads[1])
-			require.Equal(t, with(pads[1]), f.commit(with(pads[0]), update), "%d bytes, %v", size, pads)
+			require.Equal(t, with(pads[1]), f.Commit(with(pads[0]), update), "%d bytes, %v", size, pads)
 		}
 	}
 }

@@ -18,8 +18,8 @@ import (
 // Nothing in it refers to a store, so it pins no view and no stage.
 type Cache struct {
 	nodes       *tree.Cache
-	roots       *addrcache.Cache[*rootValue]
-	tables      *addrcache.Cache[*contents]
+	roots       *addrcache.Cache[*RootValue]
+	tables      *addrcache.Cache[*Contents]
 	layouts     *addrcache.Cache[*layout.Layout]
 	foreignKeys *addrcache.Cache[[]serial.ForeignKey]
 	// located has the address of a table, or zero, by Name.in.
@@ -34,8 +34,8 @@ func NewCache(maxBytes int64) *Cache {
 	return &Cache{
 		nodes: nodes,
 		roots: addrcache.New(maxBytes/32, 512,
-			func(r *rootValue) int { return overhead + len(r.tables.Bytes()) }),
-		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *contents) int { return 2*overhead + c.storedSize }),
+			func(r *RootValue) int { return overhead + len(r.tables.Bytes()) }),
+		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *Contents) int { return 2*overhead + c.storedSize }),
 		layouts: addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
 		foreignKeys: addrcache.New(maxBytes/128, 4<<10,
 			func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
@@ -55,25 +55,26 @@ func (c *Cache) Holds(addr chunk.Addr) bool {
 	return c.nodes.Holds(addr) || c.roots.Has(addr) || c.tables.Has(addr) || c.layouts.Has(addr)
 }
 
-// rootValue is a commit.Root without its store.
-type rootValue struct {
-	addr        chunk.Addr
+// RootValue is a commit.Root without its store.
+type RootValue struct {
+	Addr        chunk.Addr
 	tables      *tree.Node
-	foreignKeys chunk.Addr
-	collation   uint16
+	ForeignKeys chunk.Addr
+	Collation   uint16
 }
 
-func (c *Cache) root(ctx context.Context, source tree.Source, addr chunk.Addr) (*rootValue, error) {
+// RootValue loads one. The zero address gives that of an empty database.
+func (c *Cache) RootValue(ctx context.Context, source tree.Source, addr chunk.Addr) (*RootValue, error) {
 	if addr.IsZero() {
-		return &rootValue{tables: source.Empty(tree.Addresses()).Root, collation: serial.DefaultCollation}, nil
+		return &RootValue{tables: source.Empty(tree.Addresses()).Root, Collation: serial.DefaultCollation}, nil
 	}
-	return c.roots.Load(addr, func() (*rootValue, error) {
+	return c.roots.Load(addr, func() (*RootValue, error) {
 		root, err := commit.LoadRoot(ctx, source, addr)
 		if err != nil {
 			return nil, err
 		}
-		return &rootValue{addr: addr, tables: root.Tables.Root, foreignKeys: root.ForeignKeys,
-			collation: root.Collation}, nil
+		return &RootValue{Addr: addr, tables: root.Tables.Root, ForeignKeys: root.ForeignKeys,
+			Collation: root.Collation}, nil
 	})
 }
 
@@ -97,7 +98,7 @@ func (c *Cache) foreignKeysAt(ctx context.Context, source tree.Source, addr chun
 	})
 }
 
-func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*contents, error) {
+func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr chunk.Addr) (*Contents, error) {
 	if table, found := c.tables.Get(addr); found {
 		return table, nil
 	}
@@ -114,7 +115,7 @@ func (c *Cache) table(ctx context.Context, source tree.Source, name string, addr
 	return table, nil
 }
 
-func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Addr) (*contents, error) {
+func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Addr) (*Contents, error) {
 	data, err := source.Get(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -131,10 +132,10 @@ func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Ad
 	if err != nil {
 		return nil, err
 	}
-	table := &contents{
-		addr: addr, storedSize: len(data), storedSchema: message.Schema, artifacts: message.Artifacts,
-		layout: l, count: rows.Count(), autoIncrement: max(message.AutoIncrement, 1),
-		maps: append(make([]edits.Map, 0, 1+len(l.Indexes)), edits.FromRoot(rows.Root)),
+	table := &Contents{
+		Addr: addr, storedSize: len(data), storedSchema: message.Schema, Artifacts: message.Artifacts,
+		Layout: l, Count: rows.Count(), AutoIncrement: max(message.AutoIncrement, 1),
+		Maps: append(make([]edits.Map, 0, 1+len(l.Indexes)), edits.FromRoot(rows.Root)),
 	}
 	indexes, err := source.Embedded(tree.Addresses(), message.Indexes)
 	if err != nil {
@@ -148,7 +149,7 @@ func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Ad
 		if root.IsZero() && index.Searchable {
 			return nil, fmt.Errorf("%w: index %s has no data", serial.ErrMalformed, index.Name)
 		}
-		table.maps = append(table.maps, edits.FromAddr(root, agreementOf(l, index, rows.Root)))
+		table.Maps = append(table.Maps, edits.FromAddr(root, agreementOf(l, index, rows.Root)))
 	}
 	table.heed(message.Seal)
 	return table, nil

@@ -45,13 +45,13 @@ func (r *Rows) takeFromBoxes(ctx *sql.Context, box *cellSearch) bool {
 
 // Boxes know only stored versions, and a cold read has its scout.
 func (r *Rows) mayUseBoxes(box *cellSearch) bool {
-	return box.boxes != nil && !r.table.addr.IsZero() && !r.isCold()
+	return box.boxes != nil && !r.table.Addr.IsZero() && !r.isCold()
 }
 
 func (r *Rows) forBoxes() boxes.Table {
 	return boxes.Table{
-		Addr: r.table.addr, Layout: r.table.layout, Index: r.index, Storage: r.storage,
-		Rows: &r.table.maps[0], Entries: &r.table.maps[r.position],
+		Addr: r.table.Addr, Layout: r.table.Layout, Index: r.Index, Storage: r.storage,
+		Rows: &r.table.Maps[0], Entries: &r.table.Maps[r.position],
 	}
 }
 
@@ -59,17 +59,17 @@ func (r *Rows) forBoxes() boxes.Table {
 // them mostly waits for memory, and is quicker for several together.
 func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 	var rowKeys [tree.FoundTogether][]byte
-	spans, gathered, keyBytes := r.spans, box.room[:0], box.keyBytes[:0]
+	spans, gathered, keyBytes := r.Spans, box.room[:0], box.keyBytes[:0]
 	for len(gathered) == 0 || len(gathered) < len(rowKeys) && !r.isCold() { // a cold read has its scout
 		entry, err := r.nextEntry(ctx, &spans[0])
 		if box.ended = err == nil && !entry.Exists(); box.ended {
-			r.spans = spans
+			r.Spans = spans
 			break
 		}
 		if err := cmp.Or(err, entry.Key.Check()); err != nil {
 			return err
 		}
-		r.rowKey = r.index.AppendRowKey(r.rowKey[:0], entry.Key)
+		r.rowKey = r.Index.AppendRowKey(r.rowKey[:0], entry.Key)
 		keyBytes = append(keyBytes, r.rowKey...)
 		rowKeys[len(gathered)] = keyBytes[len(keyBytes)-len(r.rowKey):]
 		gathered = append(gathered, boxes.Hit{Entry: entry.Key})
@@ -78,10 +78,10 @@ func (r *Rows) gatherCandidates(ctx *sql.Context, box *cellSearch) error {
 	if r.mayUseBoxes(box) {
 		box.boxes.Earn(r.forBoxes(), gathered)
 	}
-	if r.table.maps[0].Pending() > 0 || len(gathered) == 0 {
+	if r.table.Maps[0].Pending() > 0 || len(gathered) == 0 {
 		return turns.Step(ctx)
 	}
-	rows, err := r.table.maps[0].Sorted(ctx, r.storage, r.table.layout.Primary)
+	rows, err := r.table.Maps[0].Sorted(ctx, r.storage, r.table.Layout.Primary)
 	if err != nil {
 		return err
 	}

@@ -9,17 +9,17 @@ import (
 
 // Adopt makes the tables and foreign keys of another root value this Root's own edits. Nothing else may differ.
 func (r *Root) Adopt(ctx context.Context, addr chunk.Addr) error {
-	if err := r.makeWritable(); err != nil {
+	if err := r.MakeWritable(); err != nil {
 		return err
 	}
-	edited, err := r.store.Cache.root(ctx, r.storage.Source, addr)
+	edited, err := r.Store.Cache.RootValue(ctx, r.Storage.Source, addr)
 	if err != nil {
 		return err
 	}
-	if edited.foreignKeys != r.foreignKeys {
-		r.foreignKeys, r.dirty = edited.foreignKeys, true
+	if edited.ForeignKeys != r.ForeignKeys {
+		r.ForeignKeys, r.IsDirty = edited.ForeignKeys, true
 	}
-	for difference, err := range tree.Diff(ctx, r.tablesOf(r.base), r.tablesOf(edited)) {
+	for difference, err := range tree.Diff(ctx, r.TablesOf(r.Base), r.TablesOf(edited)) {
 		if err != nil {
 			return err
 		}
@@ -27,11 +27,11 @@ func (r *Root) Adopt(ctx context.Context, addr chunk.Addr) error {
 		if name == "" {
 			name = string(difference.From.Key)
 		}
-		table, err := r.getFrom(ctx, edited, name)
+		table, err := r.GetFrom(ctx, edited, name)
 		if err != nil {
 			return err
 		}
-		r.set(name, table)
+		r.Set(name, table)
 	}
 	return nil
 }
@@ -39,5 +39,5 @@ func (r *Root) Adopt(ctx context.Context, addr chunk.Addr) error {
 // TableAddr identifies a table's schema and rows as they were when the Root was opened, or last flushed.
 // It is zero if there was no table of exactly this name.
 func (r *Root) TableAddr(ctx context.Context, name string) (chunk.Addr, error) {
-	return r.tablesOf(r.base).Addr(ctx, name)
+	return r.TablesOf(r.Base).Addr(ctx, name)
 }

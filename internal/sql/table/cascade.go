@@ -22,7 +22,7 @@ import (
 // plan.ForeignKeyEditor. It is put together here, under the table's editor, so that no kind of statement gets past it.
 type cascade struct {
 	root      *Root
-	keys      []serial.ForeignKey
+	Keys      []serial.ForeignKey
 	enforcers map[string]*enforcer
 	// edits counts the rows changed since the statement last asked for a change. All but the first are cascaded.
 	edits int
@@ -33,9 +33,9 @@ type cascade struct {
 
 // enforcer is one table's part in a cascade. As the sql.ForeignKeyEditor of its rules, it changes rows unchecked.
 type enforcer struct {
-	*editor
+	*Editor
 	sql.IndexAddressable
-	cascade *cascade
+	Cascade *cascade
 	rules   plan.ForeignKeyEditor
 	// hasActions is set once rules has the keys that refer to the table. An insert does not need them.
 	hasActions bool
@@ -51,13 +51,13 @@ type enforcer struct {
 
 // enforcerOf returns nil if nothing is to be enforced on a table.
 func (r *Root) enforcerOf(ctx *sql.Context, table string) (*enforcer, error) {
-	keys, err := r.loadForeignKeys(ctx, r.foreignKeys)
-	isInvolved := func(key serial.ForeignKey) bool { return involves(key, table) }
+	keys, err := r.LoadForeignKeys(ctx, r.ForeignKeys)
+	isInvolved := func(key serial.ForeignKey) bool { return ForeignKeyInvolves(key, table) }
 	if !slices.ContainsFunc(keys, isInvolved) || !checksForeignKeys(ctx) {
 		return nil, err
 	}
 	if r.cascade == nil {
-		r.cascade = &cascade{root: r, keys: keys, enforcers: map[string]*enforcer{}}
+		r.cascade = &cascade{root: r, Keys: keys, enforcers: map[string]*enforcer{}}
 	}
 	e, err := r.cascade.enforcer(ctx, table)
 	if err == nil {
@@ -70,14 +70,14 @@ func (r *Root) enforcerOf(ctx *sql.Context, table string) (*enforcer, error) {
 }
 
 // endCascade ends the editors that the statement's foreign keys have opened.
-func (r *Root) endCascade(end func(*editor) error) (err error) {
+func (r *Root) endCascade(end func(*Editor) error) (err error) {
 	if r.cascade == nil {
 		return nil
 	}
 	enforcers := r.cascade.enforcers
 	r.cascade = nil
 	for _, name := range slices.Sorted(maps.Keys(enforcers)) {
-		err = cmp.Or(err, end(enforcers[name].editor))
+		err = cmp.Or(err, end(enforcers[name].Editor))
 	}
 	return err
 }
@@ -90,7 +90,7 @@ func (c *cascade) enforcer(ctx *sql.Context, name string) (*enforcer, error) {
 	if !found {
 		return nil, cmp.Or(err, error(sql.ErrTableNotFound.New(name)))
 	}
-	e := &enforcer{editor: &editor{table: t}, IndexAddressable: t, cascade: c}
+	e := &enforcer{Editor: &Editor{Table: t}, IndexAddressable: t, Cascade: c}
 	e.rules.Editor, c.enforcers[name] = e, e
 	return e, nil
 }
@@ -100,23 +100,23 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 	if e.rules.Schema != nil {
 		return nil
 	}
-	schema := e.table.Schema(ctx)
+	schema := e.Table.Schema(ctx)
 	e.rules.Schema = schema.Copy()
 	for _, column := range e.rules.Schema {
 		// A change of case alone is a change of the key.
 		column.Type = scalar.ComparingExactly(column.Type)
 		column.Nullable = true // the writer tests that, and knows which columns were left unread
 	}
-	for _, key := range e.cascade.keys {
-		if !isChild(key, e.table.name) {
+	for _, key := range e.Cascade.Keys {
+		if !IsChild(key, e.Table.name) {
 			continue
 		}
-		l, err := e.table.root.link(ctx, key)
+		l, err := e.Table.Root.LinkOf(ctx, key)
 		if err != nil {
 			return err
 		}
-		reference := &plan.ForeignKeyReferenceHandler{ForeignKey: constraintOf(l.resolved(), "")}
-		if reference.RowMapper, err = e.mapper(ctx, l.child, l.parent, false); err != nil {
+		reference := &plan.ForeignKeyReferenceHandler{ForeignKey: constraintOf(l.Resolved(), "")}
+		if reference.RowMapper, err = e.mapper(ctx, l.Child, l.Parent, false); err != nil {
 			return err
 		}
 		if isSelfReferential(key) {
@@ -133,12 +133,12 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 		return nil
 	}
 	e.hasActions = true
-	var links []*link
-	for _, key := range e.cascade.keys {
-		if !isParent(key, e.table.name) {
+	var links []*Link
+	for _, key := range e.Cascade.Keys {
+		if !IsParent(key, e.Table.name) {
 			continue
 		}
-		l, err := e.table.root.link(ctx, key)
+		l, err := e.Table.Root.LinkOf(ctx, key)
 		if err != nil {
 			return err
 		}
@@ -150,8 +150,8 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 		if err != nil {
 			return err
 		}
-		if action.ForeignKey.OnDelete.IsEquivalentToRestrict() && !isSelfReferential(l.key) &&
-			e.cascade.deleteReaches(links[:i], l.child.name) {
+		if action.ForeignKey.OnDelete.IsEquivalentToRestrict() && !isSelfReferential(l.Key) &&
+			e.Cascade.deleteReaches(links[:i], l.Child.Name) {
 			restrictInTurn(&action)
 		}
 		e.rules.RefActions = append(e.rules.RefActions, action)
@@ -159,12 +159,12 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 	return nil
 }
 
-func (e *enforcer) action(ctx *sql.Context, l *link) (action plan.ForeignKeyRefActionData, _ error) {
-	key := constraintOf(l.resolved(), "")
-	if isSelfReferential(l.key) { // as in MySQL, an update does not cascade into its own table
+func (e *enforcer) action(ctx *sql.Context, l *Link) (action plan.ForeignKeyRefActionData, _ error) {
+	key := constraintOf(l.Resolved(), "")
+	if isSelfReferential(l.Key) { // as in MySQL, an update does not cascade into its own table
 		key.OnUpdate = sql.ForeignKeyReferentialAction_Restrict
 	}
-	child, err := e.cascade.enforcer(ctx, l.child.name)
+	child, err := e.Cascade.enforcer(ctx, l.Child.Name)
 	if err != nil {
 		return action, err
 	}
@@ -174,32 +174,32 @@ func (e *enforcer) action(ctx *sql.Context, l *link) (action plan.ForeignKeyRefA
 			return action, err
 		}
 	}
-	mapper, err := e.mapper(ctx, l.parent, l.child, changesChildren)
+	mapper, err := e.mapper(ctx, l.Parent, l.Child, changesChildren)
 	if err != nil {
 		return action, err
 	}
 	children := mapper.Updater.(*finder)
 	children.findsChildren = true
-	if index := l.parent.index(); l.parent.isUniqueIn(index) && edits.MayHaveTwins(index) {
-		children.parents = &finder{enforcer: e, end: l.parent}
+	if index := l.Parent.index(); l.Parent.isUniqueIn(index) && edits.MayHaveTwins(index) {
+		children.parents = &finder{enforcer: e, end: l.Parent}
 	}
 	action = plan.ForeignKeyRefActionData{RowMapper: &mapper, Editor: &child.rules, ForeignKey: key}
-	action.ChildParentMapping, err = plan.GetChildParentMapping(e.table.Schema(ctx), child.table.Schema(ctx), key)
+	action.ChildParentMapping, err = plan.GetChildParentMapping(e.Table.Schema(ctx), child.Table.Schema(ctx), key)
 	return action, err
 }
 
 // mapper leads from this table's end of a link to the rows at the other.
-func (e *enforcer) mapper(ctx *sql.Context, own, other end, readsRows bool) (_ plan.ForeignKeyRowMapper, err error) {
-	e.columns = append(e.columns, own.columns...)
+func (e *enforcer) mapper(ctx *sql.Context, own, other LinkEnd, readsRows bool) (_ plan.ForeignKeyRowMapper, err error) {
+	e.columns = append(e.columns, own.Columns...)
 	f := &finder{end: other, readsRows: readsRows}
-	if other.table != nil {
-		if f.enforcer, err = e.cascade.enforcer(ctx, other.name); err != nil {
+	if other.Table != nil {
+		if f.enforcer, err = e.Cascade.enforcer(ctx, other.Name); err != nil {
 			return plan.ForeignKeyRowMapper{}, err
 		}
 		f.finders = append(f.finders, f)
 	}
 	return plan.ForeignKeyRowMapper{
-		Index: anyIndex{}, Updater: f, SourceSch: e.table.Schema(ctx), IndexPositions: own.columns,
+		Index: anyIndex{}, Updater: f, SourceSch: e.Table.Schema(ctx), IndexPositions: own.Columns,
 	}, nil
 }
 
@@ -214,20 +214,20 @@ func (e *enforcer) insert(ctx *sql.Context, row sql.Row) error {
 }
 
 func (e *enforcer) refuseDuplicate(ctx *sql.Context, values sql.Row) error {
-	if err := e.openWriter(ctx); err != nil {
+	if err := e.OpenWriter(ctx); err != nil {
 		return err
 	}
-	w := e.writer
-	row, err := w.coder.Encode(ctx, values, layout.Row{})
+	w := e.Writer
+	row, err := w.Coder.Encode(ctx, values, layout.Row{})
 	if err != nil {
 		return err
 	}
-	if rival, err := w.rows.Find(ctx, row.Key); err != nil {
+	if rival, err := w.Rows.Find(ctx, row.Key); err != nil {
 		return err
-	} else if rival.Exists() && !w.table.layout.Keyless {
-		return w.duplicate(ctx, w.table.layout.Primary, rival)
+	} else if rival.Exists() && !w.Table.Layout.Keyless {
+		return w.Duplicate(ctx, w.Table.Layout.Primary, rival)
 	}
-	for _, index := range w.indexes {
+	for _, index := range w.Indexes {
 		if err := w.prepare(ctx, index, layout.Row{}, row); err != nil {
 			return err
 		}
@@ -246,7 +246,7 @@ func (e *enforcer) update(ctx *sql.Context, before, after sql.Row) error {
 			after[i] = current[i]
 		}
 	}
-	return e.cascade.outcome(e.rules.Update(ctx, current, after, 1))
+	return e.Cascade.outcome(e.rules.Update(ctx, current, after, 1))
 }
 
 func (e *enforcer) delete(ctx *sql.Context, row sql.Row) (wasThere bool, _ error) {
@@ -254,18 +254,18 @@ func (e *enforcer) delete(ctx *sql.Context, row sql.Row) (wasThere bool, _ error
 	if current == nil {
 		return false, err
 	}
-	return true, e.cascade.outcome(e.rules.Delete(ctx, current, 1))
+	return true, e.Cascade.outcome(e.rules.Delete(ctx, current, 1))
 }
 
 // begin readies the change of a row. It returns the row with the present values of its keys' columns, which a cascade
 // may have changed since the statement read it, or nil if it is gone.
 func (e *enforcer) begin(ctx *sql.Context, row sql.Row) (sql.Row, error) {
-	if err := cmp.Or(e.openWriter(ctx), e.addActions(ctx)); err != nil {
+	if err := cmp.Or(e.OpenWriter(ctx), e.addActions(ctx)); err != nil {
 		return nil, err
 	}
-	e.cascade.edits, e.cascade.levels = 0, cascadeLevels{}
-	l := e.writer.table.layout
-	stored, err := e.writer.stored(ctx, row)
+	e.Cascade.edits, e.Cascade.levels = 0, cascadeLevels{}
+	l := e.Writer.Table.Layout
+	stored, err := e.Writer.stored(ctx, row)
 	if err != nil {
 		return nil, err
 	} else if !stored.Exists() {
@@ -273,7 +273,7 @@ func (e *enforcer) begin(ctx *sql.Context, row sql.Row) (sql.Row, error) {
 	}
 	row = row.Copy()
 	for _, i := range e.columns {
-		if row[i], err = l.Columns[i].Codec.Decode(ctx, e.writer.storage, stored.At(l.Columns[i].Place)); err != nil {
+		if row[i], err = l.Columns[i].Codec.Decode(ctx, e.Writer.Storage, stored.At(l.Columns[i].Place)); err != nil {
 			return nil, err
 		}
 	}
@@ -286,7 +286,7 @@ func (e *enforcer) refuseMovedRow() error {
 		return nil
 	}
 	return mysql.NewSQLError(mysql.ERNotSupportedYet, "42000",
-		"a foreign key has changed the key of a row of %s that the statement also changes", e.table.name)
+		"a foreign key has changed the key of a row of %s that the statement also changes", e.Table.name)
 }
 
 // outcome hides the kind of an error that came halfway through a cascade. Under IGNORE the engine would otherwise go
@@ -312,10 +312,10 @@ func (c *cascade) outcome(err error) error {
 }
 
 func (e *enforcer) Insert(ctx *sql.Context, row sql.Row) error {
-	if err := e.openWriter(ctx); err != nil {
+	if err := e.OpenWriter(ctx); err != nil {
 		return err
 	}
-	if err := e.writer.insert(ctx, row); err != nil {
+	if err := e.Writer.insert(ctx, row); err != nil {
 		return err
 	}
 	e.tellFinders()
@@ -323,23 +323,23 @@ func (e *enforcer) Insert(ctx *sql.Context, row sql.Row) error {
 }
 
 func (e *enforcer) Update(ctx *sql.Context, before, after sql.Row) error {
-	if err := e.openWriter(ctx); err != nil {
+	if err := e.OpenWriter(ctx); err != nil {
 		return err
 	}
-	isCascaded := e.cascade.edits > 0
+	isCascaded := e.Cascade.edits > 0
 	if isCascaded {
 		if err := e.admitCascaded(ctx, before, after); err != nil {
 			return err
 		}
 	}
-	if err := e.writer.update(ctx, before, after); err != nil {
+	if err := e.Writer.update(ctx, before, after); err != nil {
 		return err
 	}
-	e.cascade.edits++
+	e.Cascade.edits++
 	e.tellFinders()
-	e.updatedFrom, e.updatedKey = before, append(e.updatedKey[:0], e.writer.row.Key...)
-	l := e.writer.table.layout
-	e.hasMovedRows = e.hasMovedRows || isCascaded && (l.Keyless || !slices.Equal(e.writer.key, e.writer.row.Key))
+	e.updatedFrom, e.updatedKey = before, append(e.updatedKey[:0], e.Writer.row.Key...)
+	l := e.Writer.Table.Layout
+	e.hasMovedRows = e.hasMovedRows || isCascaded && (l.Keyless || !slices.Equal(e.Writer.key, e.Writer.row.Key))
 	return e.recheckSelfReferences(ctx, before, after)
 }
 
@@ -369,13 +369,13 @@ func (e *enforcer) admitCascaded(ctx *sql.Context, before, row sql.Row) error {
 		column := e.rules.Schema[i]
 		if _, _, err := column.Type.Convert(ctx, row[i]); err != nil || wouldBeTrimmed(column.Type, row[i]) {
 			return mysql.NewSQLError(mysql.ERRowIsReferenced2, "23000",
-				"cannot update a parent row: its new key does not fit column %s of %s", column.Name, e.table.name)
+				"cannot update a parent row: its new key does not fit column %s of %s", column.Name, e.Table.name)
 		}
 	}
-	if err := e.writer.coder.Regenerate(ctx, row, before); err != nil {
+	if err := e.Writer.Coder.Regenerate(ctx, row, before); err != nil {
 		return err
 	}
-	return e.writer.coder.Check(ctx, row)
+	return e.Writer.Coder.Check(ctx, row)
 }
 
 func wouldBeTrimmed(typ sql.Type, value any) bool {
@@ -384,17 +384,17 @@ func wouldBeTrimmed(typ sql.Type, value any) bool {
 }
 
 func (e *enforcer) Delete(ctx *sql.Context, row sql.Row) error {
-	if err := e.openWriter(ctx); err != nil {
+	if err := e.OpenWriter(ctx); err != nil {
 		return err
 	}
-	e.cascade.edits++
-	e.cascade.levels.noteDelete(e, row)
-	return e.writer.delete(ctx, row)
+	e.Cascade.edits++
+	e.Cascade.levels.noteDelete(e, row)
+	return e.Writer.delete(ctx, row)
 }
 
 func (e *enforcer) tellFinders() {
 	for _, f := range e.finders {
-		f.noteWritten(e.writer.row)
+		f.noteWritten(e.Writer.row)
 	}
 }
 

@@ -34,11 +34,11 @@ func (l *cascadeLevels) descend(ctx *sql.Context, children *finder, sought tuple
 		if min(l.searches+1, len(l.deleted)) < maxCascadeLevels || row.from != children.enforcer {
 			continue
 		}
-		stored, err := row.from.writer.coder.EncodeUnchecked(ctx, row.values, layout.Row{})
+		stored, err := row.from.Writer.Coder.EncodeUnchecked(ctx, row.values, layout.Row{})
 		if err != nil {
 			return err
 		}
-		if end := &children.end; end.reference(stored) != nil && end.order().Compare(end.reference(stored), end.referenceOf(sought)) == 0 {
+		if end := &children.end; end.Reference(stored) != nil && end.order().Compare(end.Reference(stored), end.referenceOf(sought)) == 0 {
 			return sql.ErrForeignKeyDepthLimit.New()
 		}
 	}

@@ -11,22 +11,22 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// isSystemTable reports whether Dolt keeps the name for itself.
-func isSystemTable(name string) bool {
+// IsSystemTable reports whether Dolt keeps the name for itself.
+func IsSystemTable(name string) bool {
 	const prefix = "dolt_"
 	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
 }
 
 // checkNewName refuses a name that is taken, or that Dolt would not accept.
 func (r *Root) checkNewName(ctx *sql.Context, name string) error {
-	if isSystemTable(name) {
+	if IsSystemTable(name) {
 		return fmt.Errorf("invalid table name %s: names that start with dolt_ are reserved", name)
 	}
 	unfit := func(r rune) bool { return r == 0 || r > 0xffff }
 	if name == "" || unicode.IsSpace(rune(name[len(name)-1])) || strings.ContainsFunc(name, unfit) {
 		return sql.ErrInvalidIdentifier.New(name)
 	}
-	_, existing, err := r.find(ctx, name)
+	_, existing, err := r.Find(ctx, name)
 	if existing != nil {
 		return sql.ErrTableAlreadyExists.New(name)
 	} else if err != nil {
@@ -42,7 +42,7 @@ func (r *Root) checkNewName(ctx *sql.Context, name string) error {
 func (r *Root) CreateTable(
 	ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string,
 ) error {
-	if err := r.makeWritable(); err != nil {
+	if err := r.MakeWritable(); err != nil {
 		return err
 	}
 	if err := r.checkNewName(ctx, name); err != nil {
@@ -66,13 +66,13 @@ func (r *Root) CreateTable(
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkFormulaOrder(l), checkAgainstQueries(ctx, nil, l)); err != nil {
+	if err := cmp.Or(CheckFormulaOrder(l), CheckAgainstQueries(ctx, nil, l)); err != nil {
 		return err
 	}
-	if err := r.store.Counters.Restart(ctx, name); err != nil {
+	if err := r.Store.Counters.Restart(ctx, name); err != nil {
 		return err
 	}
-	return r.redefine(ctx, name, emptyContents(l))
+	return r.redefine(ctx, name, EmptyContents(l))
 }
 
 // CreateIndexedTable implements sql.IndexedTableCreator.
@@ -97,8 +97,8 @@ func refusePrefixes(columns []sql.IndexColumn) error {
 }
 
 // take removes a table, and returns it.
-func (r *Root) take(ctx *sql.Context, name string) (*contents, error) {
-	stored, table, err := r.find(ctx, name)
+func (r *Root) take(ctx *sql.Context, name string) (*Contents, error) {
+	stored, table, err := r.Find(ctx, name)
 	if err != nil {
 		return nil, err
 	} else if table == nil {
@@ -109,7 +109,7 @@ func (r *Root) take(ctx *sql.Context, name string) (*contents, error) {
 	}
 	// Another table with the same schema may take the name, which a replay could not tell from a change of rows.
 	r.LockTable(stored)
-	r.set(stored, nil)
+	r.Set(stored, nil)
 	return table, nil
 }
 
@@ -118,11 +118,11 @@ func (r *Root) DropTable(ctx *sql.Context, name string) error {
 	if err := r.dropTriggersOn(ctx, name); err != nil {
 		return err
 	}
-	if stored, _, err := r.find(ctx, name); isBadDefinition(err) {
+	if stored, _, err := r.Find(ctx, name); IsBadDefinition(err) {
 		if err := r.checkWritable(ctx, stored, nil); err != nil {
 			return err
 		}
-		r.set(stored, nil)
+		r.Set(stored, nil)
 	} else if _, err := r.take(ctx, name); err != nil {
 		return err
 	}
@@ -131,26 +131,26 @@ func (r *Root) DropTable(ctx *sql.Context, name string) error {
 
 // RenameTable implements sql.TableRenamer.
 func (r *Root) RenameTable(ctx *sql.Context, oldName, newName string) error {
-	before := r.version
+	before := r.Version
 	table, err := r.take(ctx, oldName)
 	if err != nil {
 		return err
 	}
 	if err := r.checkNewName(ctx, newName); err != nil {
-		r.version = before
+		r.Version = before
 		return err
 	}
-	if table.layout.AutoIncrement >= 0 {
-		if next, err := r.store.Counters.PassOn(ctx, oldName); err != nil {
-			r.version = before
+	if table.Layout.AutoIncrement >= 0 {
+		if next, err := r.Store.Counters.PassOn(ctx, oldName); err != nil {
+			r.Version = before
 			return err
-		} else if next > table.autoIncrement {
-			table = table.copy()
-			table.autoIncrement = next
+		} else if next > table.AutoIncrement {
+			table = table.Copy()
+			table.AutoIncrement = next
 		}
 	}
-	if err := r.store.Counters.Restart(ctx, newName); err != nil {
-		r.version = before
+	if err := r.Store.Counters.Restart(ctx, newName); err != nil {
+		r.Version = before
 		return err
 	}
 	if err := r.renameInForeignKeys(ctx, oldName, newName); err != nil {

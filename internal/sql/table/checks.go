@@ -32,7 +32,7 @@ func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error
 
 // HiddenChecks implements plantree.Table.
 func (t *Table) HiddenChecks(ctx *sql.Context) (checks sql.CheckConstraints) {
-	if l := t.currentLayout(); hidesChecks(l) {
+	if l := t.CurrentLayout(); hidesChecks(l) {
 		for _, check := range l.Message.Checks {
 			condition := expression.NewUnresolvedColumn(t.asShown(ctx, l, storedExpression{text: check.Expression}))
 			checks = append(checks, &sql.CheckConstraint{Name: check.Name, Expr: condition, Enforced: check.Enforced})

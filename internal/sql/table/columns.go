@@ -29,7 +29,7 @@ func (t *Table) ShouldRewriteTable(
 	if newColumn == nil {
 		return true
 	}
-	l := t.currentLayout()
+	l := t.CurrentLayout()
 	position := after.IndexOfColName(newColumn.Name)
 	if oldColumn == nil {
 		return position != len(l.Columns) || newColumn.PrimaryKey
@@ -59,10 +59,10 @@ func (t *Table) ModifyColumn(ctx *sql.Context, name string, column *sql.Column, 
 		if position < 0 {
 			return sql.ErrTableColumnNotFound.New(t.name, name)
 		}
-		if !keepsValues(t.currentLayout().Columns[position], column) {
+		if !keepsValues(t.CurrentLayout().Columns[position], column) {
 			return errNeedsRewrite
 		}
-		if err := keepCheckedColumn(t.currentLayout(), name, column); err != nil {
+		if err := keepCheckedColumn(t.CurrentLayout(), name, column); err != nil {
 			return err
 		}
 		modified, err := layout.NewColumn(ctx, column, d.Columns[position].Tag)
@@ -99,7 +99,7 @@ func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, 
 	if position < 0 {
 		return sql.ErrTableColumnNotFound.New(t.name, oldColumn.Name)
 	}
-	err := cmp.Or(keepCheckedColumn(t.currentLayout(), oldColumn.Name, newColumn),
+	err := cmp.Or(keepCheckedColumn(t.CurrentLayout(), oldColumn.Name, newColumn),
 		t.keepLinkedValues(ctx, position, newColumn))
 	switch {
 	case err != nil:
@@ -121,13 +121,13 @@ func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, 
 // tagOfAdded passes over the tags that the table had in the last commit. A column that was dropped since then would
 // otherwise leave no trace in history.
 func (t *Table) tagOfAdded(ctx *sql.Context, d *layout.Definition, column *sql.Column) (uint64, error) {
-	committed, err := t.root.getFrom(ctx, t.root.base, t.name)
-	if err != nil && !isBadDefinition(err) {
+	committed, err := t.Root.GetFrom(ctx, t.Root.Base, t.name)
+	if err != nil && !IsBadDefinition(err) {
 		return 0, err
 	}
 	taken := layout.Definition{Columns: d.Columns}
 	if committed != nil {
-		taken.Columns = slices.Concat(d.Columns, committed.layout.Definition().Columns)
+		taken.Columns = slices.Concat(d.Columns, committed.Layout.Definition().Columns)
 	}
 	return taken.NewTag(t.name, column), nil
 }

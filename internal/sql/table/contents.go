@@ -11,88 +11,91 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// contents is one version of a table. It is immutable once others can see it: a change makes a copy.
-type contents struct {
-	// addr is the DTBL message that holds exactly this, or zero.
-	addr         chunk.Addr
+// Contents is one version of a table. It is immutable once others can see it: a change makes a copy.
+type Contents struct {
+	// Addr is the DTBL message that holds exactly this, or zero.
+	Addr         chunk.Addr
 	storedSize   int
 	storedSchema chunk.Addr
 	storedSeal   serial.Seal
-	artifacts    chunk.Addr
+	Artifacts    chunk.Addr
 
-	layout *layout.Layout
-	// maps has the rows, and then an entry for each of the layout's indexes.
-	maps []edits.Map
-	// count is the number of entries among the rows, pending ones included.
-	count uint64
-	// autoIncrement is above every value that the column has had.
-	autoIncrement uint64
+	Layout *layout.Layout
+	// Maps has the rows, and then an entry for each of the layout's indexes.
+	Maps []edits.Map
+	// Count is the number of entries among the rows, pending ones included.
+	Count uint64
+	// AutoIncrement is above every value that the column has had.
+	AutoIncrement uint64
 }
 
-func emptyContents(l *layout.Layout) *contents {
-	return &contents{layout: l, maps: make([]edits.Map, 1+len(l.Indexes)), autoIncrement: 1}
+// EmptyContents gives a table without rows.
+func EmptyContents(l *layout.Layout) *Contents {
+	return &Contents{Layout: l, Maps: make([]edits.Map, 1+len(l.Indexes)), AutoIncrement: 1}
 }
 
-// index describes maps[i].
-func (c *contents) index(i int) *layout.Index {
+// Index describes maps[i].
+func (c *Contents) Index(i int) *layout.Index {
 	if i == 0 {
-		return c.layout.Primary
+		return c.Layout.Primary
 	}
-	return c.layout.Indexes[i-1]
+	return c.Layout.Indexes[i-1]
 }
 
-// indexNamed returns a position in maps, or -1.
-func (c *contents) indexNamed(name string) int {
-	for i := range c.maps {
-		if c.index(i).Name == name {
+// IndexNamed returns a position in maps, or -1.
+func (c *Contents) IndexNamed(name string) int {
+	for i := range c.Maps {
+		if c.Index(i).Name == name {
 			return i
 		}
 	}
 	return -1
 }
 
-func (c *contents) copy() *contents {
+// Copy gives a version that may be changed, and has no address.
+func (c *Contents) Copy() *Contents {
 	next := *c
-	next.addr, next.maps = chunk.Addr{}, slices.Clone(c.maps)
+	next.Addr, next.Maps = chunk.Addr{}, slices.Clone(c.Maps)
 	return &next
 }
 
-func (c *contents) pending() (size int) {
-	for _, m := range c.maps {
+// Pending is the size of the edits that are in no tree yet.
+func (c *Contents) Pending() (size int) {
+	for _, m := range c.Maps {
 		size += m.Pending()
 	}
 	return size
 }
 
 // store writes the table, and returns it with its address.
-func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents, error) {
-	if !c.addr.IsZero() {
+func (c *Contents) store(ctx context.Context, storage *edits.Storage) (*Contents, error) {
+	if !c.Addr.IsZero() {
 		return c, nil
 	}
-	c, err := c.settle(ctx, storage)
+	c, err := c.Settle(ctx, storage)
 	if err != nil {
 		return nil, err
 	}
-	c = c.copy()
-	if c.storedSchema != c.layout.Addr {
-		if c.storedSchema, err = storage.Out.Put(ctx, c.layout.Bytes); err != nil {
+	c = c.Copy()
+	if c.storedSchema != c.Layout.Addr {
+		if c.storedSchema, err = storage.Out.Put(ctx, c.Layout.Bytes); err != nil {
 			return nil, err
 		}
 	}
-	rows, err := c.maps[0].Tree(ctx, storage, c.layout.Primary)
+	rows, err := c.Maps[0].Tree(ctx, storage, c.Layout.Primary)
 	if err != nil {
 		return nil, err
 	}
-	roots := make(map[string]chunk.Addr, len(c.layout.Indexes))
-	for i, index := range c.layout.Indexes {
-		if roots[index.Name], err = c.maps[1+i].Store(ctx, storage, index); err != nil {
+	roots := make(map[string]chunk.Addr, len(c.Layout.Indexes))
+	for i, index := range c.Layout.Indexes {
+		if roots[index.Name], err = c.Maps[1+i].Store(ctx, storage, index); err != nil {
 			return nil, err
 		}
 		var audit edits.Audit
-		if c.maps[1+i].AwaitsAudit() { // or else it agreed with the rows, and our writes keep it so
-			audit = agreementOf(c.layout, index, rows.Root)
+		if c.Maps[1+i].AwaitsAudit() { // or else it agreed with the rows, and our writes keep it so
+			audit = agreementOf(c.Layout, index, rows.Root)
 		}
-		c.maps[1+i] = c.maps[1+i].StoredAt(roots[index.Name], audit)
+		c.Maps[1+i] = c.Maps[1+i].StoredAt(roots[index.Name], audit)
 	}
 	indexes, err := storage.Source.Empty(tree.Addresses()).SetAddrs(ctx, storage.Out, roots)
 	if err != nil {
@@ -100,14 +103,32 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 	}
 	c.storedSeal = c.seal()
 	message := serial.Table{
-		Schema: c.layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.artifacts,
+		Schema: c.Layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.Artifacts,
 		Seal: c.storedSeal,
 	}
-	if c.autoIncrement > 1 {
-		message.AutoIncrement = c.autoIncrement
+	if c.AutoIncrement > 1 {
+		message.AutoIncrement = c.AutoIncrement
 	}
 	data := message.Encode()
 	c.storedSize = len(data)
-	c.addr, err = storage.Out.Put(ctx, data)
+	c.Addr, err = storage.Out.Put(ctx, data)
 	return c, err
+}
+
+// SameContents goes by addresses, and ignores seals. Either may be nil.
+func SameContents(a, b *Contents) bool {
+	return a == b || a != nil && b != nil && !a.Addr.IsZero() && !b.Addr.IsZero() && (a.Addr == b.Addr || differOnlyInSeal(a, b))
+}
+
+// Differ compares the rows of two versions of a table.
+func (r *Root) Differ(ctx context.Context, from, to *Contents) (*tree.Differ, error) {
+	before, err := from.Maps[0].Tree(ctx, &r.Storage, from.Layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	after, err := to.Maps[0].Tree(ctx, &r.Storage, to.Layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	return tree.NewDiffer(ctx, before, after)
 }

@@ -71,7 +71,7 @@ func (c *CountedTables) readTable(ctx context.Context, entry tree.Entry, found f
 	}
 	name := strings.ToLower(string(entry.Key))
 	switch l, err := c.cache.layout(ctx, c.last.Source, message.Schema); {
-	case err != nil && !isBadDefinition(err):
+	case err != nil && !IsBadDefinition(err):
 		return err
 	case err == nil && l.AutoIncrement >= 0:
 		found(Counted{name, l.Columns[l.AutoIncrement].Tag}, max(message.AutoIncrement, 1))

@@ -16,9 +16,9 @@ import (
 // Triggers and full-text indexes come only from Dolt, and keep their tables from being written. They can be dropped.
 var errNewFullText = hook.Unsupported("a full-text index can be created only in Dolt; it can be dropped here")
 
-// dropFullText takes the place of the engine, which drops a full-text index only from tables that could maintain one.
+// DropFullText takes the place of the engine, which drops a full-text index only from tables that could maintain one.
 // It also refuses a new one.
-func dropFullText(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row) (sql.RowIter, error) {
+func DropFullText(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row) (sql.RowIter, error) {
 	switch n := node.(type) {
 	case *plan.DropTable:
 		for _, dropped := range n.Tables {
@@ -48,36 +48,36 @@ func dropFullText(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.
 func dropFullTextOf(ctx *sql.Context, node sql.Node, isChosen func(name string) bool) (found bool, _ error) {
 	t, _ := plantree.TableOf(node).(*Table)
 	isDropped := func(index *layout.Index) bool { return index.FullText && isChosen(index.Name) }
-	if t == nil || !slices.ContainsFunc(t.currentLayout().Indexes, isDropped) {
+	if t == nil || !slices.ContainsFunc(t.CurrentLayout().Indexes, isDropped) {
 		return false, nil
 	}
-	table, err := t.current(ctx)
+	table, err := t.Current(ctx)
 	if err != nil {
 		return false, err
 	}
-	if err := t.root.makeWritable(); err != nil {
+	if err := t.Root.MakeWritable(); err != nil {
 		return false, err
 	}
-	next, message := table.copy(), *table.layout.Message
-	next.maps, message.Indexes = next.maps[:1], nil
+	next, message := table.Copy(), *table.Layout.Message
+	next.Maps, message.Indexes = next.Maps[:1], nil
 	var unused, used []string
-	for i, index := range table.layout.Indexes {
+	for i, index := range table.Layout.Indexes {
 		if isDropped(index) {
 			unused = append(unused, index.FullTextInfo.Tables[:]...)
 		} else {
 			message.Indexes = append(message.Indexes, *index.Index)
-			next.maps, used = append(next.maps, table.maps[1+i]), append(used, index.FullTextInfo.Tables[:]...)
+			next.Maps, used = append(next.Maps, table.Maps[1+i]), append(used, index.FullTextInfo.Tables[:]...)
 		}
 	}
-	if next.layout, err = layout.FromMessage(message); err != nil {
+	if next.Layout, err = layout.FromMessage(message); err != nil {
 		return false, err
 	}
 	for _, name := range unused {
 		if !slices.Contains(used, name) {
-			t.root.set(name, nil)
+			t.Root.Set(name, nil)
 		}
 	}
-	return true, t.root.redefine(ctx, t.name, next)
+	return true, t.Root.redefine(ctx, t.name, next)
 }
 
 // DropTrigger implements sql.TriggerDatabase.
@@ -88,7 +88,7 @@ func (r *Root) DropTrigger(ctx *sql.Context, name string) error {
 	} else if len(found) == 0 {
 		return sql.ErrTriggerDoesNotExist.New(name)
 	}
-	return r.editFragments(ctx, func(w *writer) error { return w.delete(ctx, found[0].row) })
+	return r.editFragments(ctx, func(w *Writer) error { return w.delete(ctx, found[0].row) })
 }
 
 // dropTriggersOn goes before the drop of a table.

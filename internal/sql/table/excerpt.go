@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -19,17 +20,17 @@ import (
 // and Dolt's other tables go too, since they may tell of anything. It refuses a view that reads something else.
 // database is the name by which a view may call this root.
 func (r *Root) KeepOnly(ctx *sql.Context, database string, names []string) error {
-	var tables set[string]
+	var tables set.Of[string]
 	var views []fragment
 	for _, name := range names {
-		stored, table, err := r.find(ctx, name)
+		stored, table, err := r.Find(ctx, name)
 		if err != nil {
 			return err
 		}
-		if table != nil && !isSystemTable(stored) {
-			tables.add(stored)
+		if table != nil && !IsSystemTable(stored) {
+			tables.Add(stored)
 			for _, words := range fullTextTablesOf(table) {
-				tables.add(words)
+				tables.Add(words)
 			}
 			continue
 		}
@@ -42,21 +43,21 @@ func (r *Root) KeepOnly(ctx *sql.Context, database string, names []string) error
 		}
 	}
 	if len(views) > 0 {
-		tables.add(fragmentTable)
+		tables.Add(FragmentTable)
 		if err := r.keepFragments(ctx, views); err != nil {
 			return err
 		}
 	}
-	all, err := r.allNames(ctx)
+	all, err := r.AllNames(ctx)
 	if err != nil {
 		return err
 	}
 	for _, name := range all {
 		if !tables[name] {
-			r.set(name, nil)
+			r.Set(name, nil)
 		}
 	}
-	return r.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+	return r.EditForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
 		return slices.DeleteFunc(keys, func(key serial.ForeignKey) bool {
 			return !isAmong(key.Child.Table, names) || !isAmong(key.Parent.Table, names)
 		}), nil
@@ -68,13 +69,13 @@ func isAmong(name string, names []string) bool {
 }
 
 // fullTextTablesOf names those in which Dolt keeps the words of a table.
-func fullTextTablesOf(table *contents) (names []string) {
-	for _, index := range table.layout.Indexes {
+func fullTextTablesOf(table *Contents) (names []string) {
+	for _, index := range table.Layout.Indexes {
 		if index.FullText {
 			names = append(names, index.FullTextInfo.Tables[:]...)
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !isSystemTable(name) })
+	return slices.DeleteFunc(names, func(name string) bool { return !IsSystemTable(name) })
 }
 
 // viewWithin finds a view, which may read only the named tables and views, as they are in this root.
@@ -125,12 +126,12 @@ func readsHistory(query sqlparser.Statement) (reads bool) {
 
 // keepFragments empties the table of definitions, but for some of its own.
 func (r *Root) keepFragments(ctx *sql.Context, kept []fragment) error {
-	table, err := r.get(ctx, fragmentTable)
+	table, err := r.Get(ctx, FragmentTable)
 	if err != nil {
 		return err
 	}
-	r.set(fragmentTable, emptyContents(table.layout))
-	return r.editFragments(ctx, func(w *writer) error {
+	r.Set(FragmentTable, EmptyContents(table.Layout))
+	return r.editFragments(ctx, func(w *Writer) error {
 		for _, f := range kept {
 			if err := w.insert(ctx, f.row); err != nil {
 				return err
@@ -143,11 +144,11 @@ func (r *Root) keepFragments(ctx *sql.Context, kept []fragment) error {
 // CheckReachesNoCommit is for a root without unflushed changes. Only what Dolt records of an unsettled merge leads from
 // a table to a commit. The tables' definitions need not be readable.
 func (r *Root) CheckReachesNoCommit(ctx *sql.Context) error {
-	for entry, err := range r.tablesOf(r.base).All(ctx) {
+	for entry, err := range r.TablesOf(r.Base).All(ctx) {
 		if err != nil {
 			return err
 		}
-		data, err := r.storage.Source.Chunks.Get(ctx, chunk.Addr(entry.Value))
+		data, err := r.Storage.Source.Chunks.Get(ctx, chunk.Addr(entry.Value))
 		if err != nil {
 			return err
 		}

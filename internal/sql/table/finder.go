@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -20,12 +21,12 @@ import (
 type finder struct {
 	// enforcer is nil if the table does not exist.
 	*enforcer
-	end end
+	end LinkEnd
 	// readsRows is false if the engine only asks whether there is a row.
 	readsRows bool
 	// findsChildren is false if it finds parents.
 	findsChildren bool
-	coder         *coder
+	coder         *coding.Coder
 	// parents is nil unless this finds children, under a key in which the parents may have twins.
 	parents *finder
 
@@ -40,56 +41,56 @@ func (f *finder) noteWritten(row layout.Row) {
 	if f.written == nil {
 		return
 	}
-	if reference := f.end.reference(row); reference != nil {
+	if reference := f.end.Reference(row); reference != nil {
 		sortKey := string(f.end.order().AppendSortKey(nil, reference))
 		f.written[sortKey] = append(f.written[sortKey], slices.Clone(row.Key))
 		f.writtenSize += len(sortKey) + len(row.Key) + overhead
 	}
-	if f.writtenSize > f.table.root.store.EditMemory { // the next search takes a new snapshot
+	if f.writtenSize > f.Table.Root.Store.EditMemory { // the next search takes a new snapshot
 		f.written = nil
 	}
 }
 
 // takeSnapshot settles the index, with what the statement has written to it.
 func (f *finder) takeSnapshot(ctx *sql.Context) (err error) {
-	root, position := f.table.root, f.end.position
-	w := root.writers[f.end.name]
-	var table *contents
+	root, position := f.Table.Root, f.end.position
+	w := root.writers[f.end.Name]
+	var table *Contents
 	if w != nil {
-		table, err = w.finish()
+		table, err = w.Finish()
 	} else {
-		table, err = f.table.current(ctx)
+		table, err = f.Table.Current(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if table.maps[position].Pending() > 0 {
-		table = table.copy()
-		if table.maps[position], err = table.maps[position].Settle(ctx, &root.storage, f.end.index()); err != nil {
+	if table.Maps[position].Pending() > 0 {
+		table = table.Copy()
+		if table.Maps[position], err = table.Maps[position].Settle(ctx, &root.Storage, f.end.index()); err != nil {
 			return err
 		}
 		if w == nil {
-			root.set(f.end.name, table)
+			root.Set(f.end.Name, table)
 		}
 	}
 	if w != nil {
-		next := root.newWriter(w.name, table)
-		next.changed, next.protector = w.changed, w.protector
+		next := root.NewWriter(w.Name, table)
+		next.changed, next.Protector = w.changed, w.Protector
 		*w = *next
 	}
-	f.snapshot, f.written, f.writtenSize = table.maps[position], map[string][]tuple.Tuple{}, 0
+	f.snapshot, f.written, f.writtenSize = table.Maps[position], map[string][]tuple.Tuple{}, 0
 	return nil
 }
 
 // find looks a key up in the unique index at a position, as it is now.
 func (f *finder) find(ctx *sql.Context, position int, key tuple.Tuple) (layout.Row, error) {
-	root := f.table.root
-	if w := root.writers[f.end.name]; w != nil && position == 0 {
-		return w.rows.Find(ctx, key)
+	root := f.Table.Root
+	if w := root.writers[f.end.Name]; w != nil && position == 0 {
+		return w.Rows.Find(ctx, key)
 	} else if w != nil {
-		return w.indexes[position-1].Find(ctx, key)
+		return w.Indexes[position-1].Find(ctx, key)
 	}
-	return f.end.table.maps[position].Find(ctx, &root.storage, f.end.table.index(position), key)
+	return f.end.Table.Maps[position].Find(ctx, &root.Storage, f.end.Table.Index(position), key)
 }
 
 // isLeftover reports whether the row of an entry is missing. Another entry may then have the same unique key.
@@ -126,7 +127,7 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 			}
 		}
 		written := f.written[string(f.end.order().AppendSortKey(nil, reference))]
-		for entry, err := range f.end.search(ctx, &f.table.root.storage, f.snapshot, reference) {
+		for entry, err := range f.end.search(ctx, &f.Table.Root.Storage, f.snapshot, reference) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -144,13 +145,13 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 
 // keySearch is a search for a reference at one end of a foreign key. The zero keySearch is none.
 type keySearch struct {
-	end       *end
+	end       *LinkEnd
 	reference tuple.Tuple
 }
 
 func (s keySearch) addTo(reads *rangeSet) {
 	if s.end != nil {
-		reads.addPrefix(s.end.name, s.end.index(), len(s.end.columns), s.reference)
+		reads.AddPrefix(s.end.Name, s.end.index(), len(s.end.Columns), s.reference)
 	}
 }
 
@@ -169,7 +170,7 @@ func (f *finder) belongsToTwin(ctx *sql.Context, child layout.Row, sought tuple.
 		return false, err
 	}
 	if isLeftover, err := f.parents.isLeftover(ctx, f.parents.end.rowKey(twin.Key)); isLeftover || err != nil {
-		return false, cmp.Or(err, errDanglingEntry(f.parents.end.name, f.parents.end.index()))
+		return false, cmp.Or(err, DanglingEntryError(f.parents.end.Name, f.parents.end.index()))
 	}
 	isItself, err := f.parents.wasRespelt(ctx, twin, sought)
 	return !isItself, err
@@ -181,8 +182,8 @@ func (f *finder) wasRespelt(ctx *sql.Context, entry layout.Row, sought tuple.Tup
 	if f.updatedFrom == nil || !slices.Equal(f.end.rowKey(entry.Key), f.updatedKey) {
 		return false, nil
 	}
-	fields := make([][]byte, len(f.end.columns))
-	for i, column := range f.end.columns {
+	fields := make([][]byte, len(f.end.Columns))
+	for i, column := range f.end.Columns {
 		if f.updatedFrom[column] == nil {
 			return false, nil
 		}
@@ -196,9 +197,9 @@ func (f *finder) wasRespelt(ctx *sql.Context, entry layout.Row, sought tuple.Tup
 // rows lists the rows that have a key, in any spelling. The table may change between two of them.
 func (f *finder) rows(ctx *sql.Context, sought tuple.Tuple) iter.Seq2[sql.Row, error] {
 	reference := f.end.referenceOf(sought)
-	f.cascade.lastSearch = keySearch{&f.end, reference}
-	if root := f.table.root; root.readMode() >= SerializableReads {
-		f.cascade.lastSearch.addTo(&root.protection.rangeSet)
+	f.Cascade.lastSearch = keySearch{&f.end, reference}
+	if root := f.Table.Root; root.ReadMode() >= SerializableReads {
+		f.Cascade.lastSearch.addTo(&root.Protection.rangeSet)
 	}
 	return func(yield func(sql.Row, error) bool) {
 		for key, err := range f.candidates(ctx, reference) {
@@ -210,7 +211,7 @@ func (f *finder) rows(ctx *sql.Context, sought tuple.Tuple) iter.Seq2[sql.Row, e
 				yield(nil, err)
 				return
 			}
-			if present := f.end.reference(row); present == nil || f.end.order().Compare(present, reference) != 0 {
+			if present := f.end.Reference(row); present == nil || f.end.order().Compare(present, reference) != 0 {
 				continue
 			}
 			if others, err := f.belongsToTwin(ctx, row, sought); err != nil {
@@ -220,7 +221,7 @@ func (f *finder) rows(ctx *sql.Context, sought tuple.Tuple) iter.Seq2[sql.Row, e
 				continue
 			}
 			copies := uint64(1)
-			if f.end.table.layout.Keyless {
+			if f.end.Table.Layout.Keyless {
 				copies = tuple.Copies(row.Value)
 			}
 			values, err := f.decode(ctx, row)
@@ -231,7 +232,7 @@ func (f *finder) rows(ctx *sql.Context, sought tuple.Tuple) iter.Seq2[sql.Row, e
 			}
 		}
 		if f.findsChildren { // The parent gives up its key because there are no others. A later one need not be an orphan.
-			keySearch{&f.end, reference}.addTo(&f.table.root.protection.rangeSet)
+			keySearch{&f.end, reference}.addTo(&f.Table.Root.Protection.rangeSet)
 		}
 	}
 }
@@ -241,7 +242,7 @@ func (f *finder) decode(ctx *sql.Context, row layout.Row) (sql.Row, error) {
 		return nil, nil
 	}
 	if f.coder == nil {
-		f.coder = newCoder(f.end.table.layout, f.end.name, &f.table.root.storage)
+		f.coder = coding.NewCoder(f.end.Table.Layout, f.end.Name, &f.Table.Root.Storage)
 	}
 	return f.coder.Decode(ctx, row)
 }
@@ -280,7 +281,7 @@ func (s *found) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 
 func (s *found) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
 	if s.finder.readsRows {
-		if err := s.finder.cascade.levels.descend(ctx, s.finder, s.sought); err != nil {
+		if err := s.finder.Cascade.levels.descend(ctx, s.finder, s.sought); err != nil {
 			return nil, err
 		}
 		s.next, s.stop = iter.Pull2(s.finder.rows(ctx, s.sought))
@@ -302,7 +303,7 @@ func (s *found) Next(*sql.Context) (sql.Row, error) {
 
 func (s *found) Close(*sql.Context) error {
 	s.stop()
-	s.finder.cascade.levels.ascend()
+	s.finder.Cascade.levels.ascend()
 	return nil
 }
 

@@ -2,18 +2,8 @@ package table
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
 	"slices"
 	"sort"
-
-	"github.com/dolthub/go-mysql-server/sql"
-
-	"github.com/relaychain/relaychain/internal/dolt/format/tree"
-	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table/edits"
-	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Footprint has the rows that a transaction depends on although its edits do not show it: those that it read under
@@ -27,12 +17,12 @@ type KeyRange struct{ Low, High []byte }
 // KeyRanges in a Footprint are in order, and do not overlap.
 type KeyRanges []KeyRange
 
-// maxEdgeBytes is how much of a sort key a range keeps. Cutting an edge only widens the range.
-const maxEdgeBytes = 128
+// MaxEdgeBytes is how much of a sort key a range keeps. Cutting an edge only widens the range.
+const MaxEdgeBytes = 128
 
 // keysBetween gives the range from low to the last sort key that starts with high.
 func keysBetween(low, high []byte) KeyRange {
-	low, high = low[:min(len(low), maxEdgeBytes)], high[:min(len(high), maxEdgeBytes)]
+	low, high = low[:min(len(low), MaxEdgeBytes)], high[:min(len(high), MaxEdgeBytes)]
 	both := slices.Concat(low, high)
 	end := both[len(low):]
 	for len(end) > 0 && end[len(end)-1] == 0xff {
@@ -48,7 +38,8 @@ func (r KeyRange) endsAfter(key []byte) bool {
 	return len(r.High) == 0 || bytes.Compare(r.High, key) > 0
 }
 
-func (rs KeyRanges) contain(key []byte) bool {
+// Contain takes a sort key.
+func (rs KeyRanges) Contain(key []byte) bool {
 	i := sort.Search(len(rs), func(i int) bool { return rs[i].endsAfter(key) })
 	return i < len(rs) && bytes.Compare(rs[i].Low, key) <= 0
 }
@@ -75,101 +66,4 @@ func (rs KeyRanges) halved() (fewer KeyRanges) {
 		fewer = append(fewer, KeyRange{Low: pair[0].Low, High: pair[len(pair)-1].High})
 	}
 	return fewer
-}
-
-// Check returns a *ClashError if a row in the footprint differs between two root values, or is in only one of them.
-// It costs in proportion to what changed in the footprint's tables.
-func (f Footprint) Check(ctx *sql.Context, store Store, base, head chunk.Addr) error {
-	if len(f) == 0 || base == head {
-		return nil
-	}
-	before, err := Open(ctx, store, base)
-	if err != nil {
-		return err
-	}
-	after, err := Open(ctx, store, head)
-	if err != nil {
-		return err
-	}
-	for _, name := range slices.Sorted(maps.Keys(f)) {
-		from, err := before.get(ctx, name)
-		if err != nil {
-			return err
-		}
-		to, err := after.get(ctx, name)
-		switch {
-		case err != nil:
-			return err
-		case sameContents(from, to):
-		case from == nil || to == nil || from.layout.ID != to.layout.ID:
-			return &ClashError{Clashes: []string{"table " + name + ": another transaction changed its schema"}}
-		default:
-			if err := after.checkRanges(ctx, name, f[name], from, to); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// checkRanges compares two versions of a table that have the same layout.
-func (r *Root) checkRanges(ctx *sql.Context, name string, ranges map[string]KeyRanges, from, to *contents) error {
-	l := to.layout
-	before, err := from.maps[0].Tree(ctx, &r.storage, l.Primary)
-	if err != nil {
-		return err
-	}
-	after, err := to.maps[0].Tree(ctx, &r.storage, l.Primary)
-	if err != nil {
-		return err
-	}
-	coder := newCoder(l, name, &r.storage)
-	for difference, err := range tree.Diff(ctx, before, after) {
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		for _, entry := range []tree.Entry{difference.From, difference.To} {
-			row := layout.Row{Key: entry.Key, Value: entry.Value}
-			if !row.Exists() {
-				continue
-			}
-			inside, err := r.liesIn(ctx, ranges, to, coder, row)
-			if err != nil {
-				return err
-			}
-			if inside {
-				clash := "table " + name + ", row " + r.describeRow(ctx, name, l, row) +
-					": another transaction changed it, and this one has written it or protected its range"
-				return &ClashError{Clashes: []string{clash}}
-			}
-		}
-	}
-	return nil
-}
-
-func (r *Root) liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *coder, row layout.Row) (bool, error) {
-	for name, keys := range ranges {
-		position := t.indexNamed(name)
-		if position < 0 || len(keys) > 0 && len(keys[0].Low)+len(keys[0].High) == 0 {
-			return true, nil
-		}
-		key, index := row.Key, t.index(position)
-		if position > 0 {
-			var err error
-			if key, err = c.IndexKey(ctx, index, row, tuple.Tuple{}); err != nil {
-				return false, err
-			}
-		}
-		if goesByDigest(index) {
-			if digest, err := edits.DigestOf(ctx, &r.storage, index, key); err != nil || keys.contain(digest[:]) {
-				return true, err
-			}
-		}
-		// A search for a text is noted by its plain spelling, whichever spellings it found.
-		if keys.contain(index.Order.AppendSortKey(nil, key)) ||
-			keys.contain(index.Order.AppendSortKey(nil, edits.Plain(index, len(index.Fields), key))) {
-			return true, nil
-		}
-	}
-	return false, nil
 }

@@ -35,8 +35,8 @@ func TestRangesHoldTheKeysTheyWereGiven(t *testing.T) {
 			want := slices.ContainsFunc(edges, func(e [2][]byte) bool {
 				return bytes.Compare(e[0], k) <= 0 && (bytes.Compare(k, e[1]) <= 0 || bytes.HasPrefix(k, e[1]))
 			})
-			require.Equal(t, want, tidy.contain(k), "%x in %x", k, edges)
-			require.True(t, !want || tidy.halved().contain(k), "%x in %x", k, edges)
+			require.Equal(t, want, tidy.Contain(k), "%x in %x", k, edges)
+			require.True(t, !want || tidy.halved().Contain(k), "%x in %x", k, edges)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"fmt"
@@ -13,7 +13,10 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/literals"
+	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
+	"github.com/relaychain/relaychain/internal/sql/table/write"
 )
 
 // sketchable is a session whose long statements get sketchers.
@@ -25,22 +28,22 @@ func (sketchable) Text() string         { return "" }
 func (sketchable) Fail(error)           {}
 
 // byRecipe describes the outcome of a write to t, whose key is id.
-func (s *session) byRecipe(query string) string {
-	write := literals.Scan(query, false, nil)
-	require.NotNil(s.t, write, query)
-	sample, _ := write.Sample()
-	node, err := s.engine.AnalyzeQuery(s.ctx, sample)
-	require.NoError(s.t, err)
-	planned, err := s.engine.Analyzer.ExecBuilder.Build(s.ctx, node, nil)
-	require.NoError(s.t, err)
-	recipe := RecipeOf(s.ctx, planned, write, []string{"id"}[:len(write.Compared)])
-	require.NotNil(s.t, recipe, sample)
-	rows, err := sql.RowIterToRows(s.ctx, recipe.Begin(s.ctx, s.table("t"), write, s.engine.Analyzer.Catalog))
+func byRecipe(s *tabletest.Session, query string) string {
+	scanned := literals.Scan(query, false, nil)
+	require.NotNil(s.T, scanned, query)
+	sample, _ := scanned.Sample()
+	node, err := s.Engine.AnalyzeQuery(s.Ctx, sample)
+	require.NoError(s.T, err)
+	planned, err := s.Engine.Analyzer.ExecBuilder.Build(s.Ctx, node, nil)
+	require.NoError(s.T, err)
+	recipe := write.RecipeOf(s.Ctx, planned, scanned, []string{"id"}[:len(scanned.Compared)])
+	require.NotNil(s.T, recipe, sample)
+	rows, err := sql.RowIterToRows(s.Ctx, recipe.Begin(s.Ctx, s.MustTable("t"), scanned, s.Engine.Analyzer.Catalog))
 	if err != nil {
 		return "error: " + err.Error()
 	}
 	result := types.GetOkResult(rows[0])
-	return fmt.Sprint(result.RowsAffected, result.InsertID, result.Info, s.ctx.WarningCount())
+	return fmt.Sprint(result.RowsAffected, result.InsertID, result.Info, s.Ctx.WarningCount())
 }
 
 // longWrite has runs of keys, which may overlap, and values of which some are the stored ones.
@@ -73,25 +76,25 @@ func TestForegoneRowsAreWrittenAndProtectedAsOthersAre(t *testing.T) {
 		random, isUnique := rand.New(rand.NewPCG(seed, 0)), seed%3 == 0
 		definition := fmt.Sprintf("CREATE TABLE t (id INT %s PRIMARY KEY, v INT, u INT %s, g POINT NOT NULL SRID 0, "+
 			"KEY (v), SPATIAL KEY (g))", []string{"", "AUTO_INCREMENT"}[seed%2], map[bool]string{true: "UNIQUE"}[isUnique])
-		mode, mayUndo, memory := SnapshotReads, seed%5 == 0, []int{DefaultEditMemory, DefaultEditMemory, 1 << 12, 1 << 15}[seed/2%4]
-		var both [2]*session
+		mode, mayUndo, memory := table.SnapshotReads, seed%5 == 0, []int{table.DefaultEditMemory, table.DefaultEditMemory, 1 << 12, 1 << 15}[seed/2%4]
+		var both [2]*tabletest.Session
 		var builders edits.Builders
 		for i := range both {
-			f := newFixture(t)
-			base := f.commit(chunk.Addr{}, definition, "INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL "+
+			f := tabletest.New(t)
+			base := f.Commit(chunk.Addr{}, definition, "INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL "+
 				"SELECT i + 1 FROM n WHERE i < 900) SELECT i, i % 8, i, POINT(0, 1) FROM n")
-			f.store.ReadMode, f.store.MayUndo, f.store.EditMemory = &mode, &mayUndo, memory
-			both[i] = f.open(base)
+			f.Store.ReadMode, f.Store.MayUndo, f.Store.EditMemory = &mode, &mayUndo, memory
+			both[i] = f.Open(base)
 		}
 		serial, sketched := both[0], both[1]
-		sketched.ctx.Session = sketchable{sketched.ctx.Session}
+		sketched.Ctx.Session = sketchable{sketched.Ctx.Session}
 		for range 8 {
 			query := longWrite(random, isUnique)
-			mode = []ReadMode{SnapshotReads, SnapshotReads, SnapshotReads, WritersReads, SerializableReads}[random.IntN(5)]
+			mode = []table.ReadMode{table.SnapshotReads, table.SnapshotReads, table.SnapshotReads, table.WritersReads, table.SerializableReads}[random.IntN(5)]
 			about := fmt.Sprintf("seed %d: %.60s ... %s", seed, query, query[len(query)-60:])
-			require.Equal(t, serial.byRecipe(query), sketched.byRecipe(query), about)
+			require.Equal(t, byRecipe(serial, query), byRecipe(sketched, query), about)
 			if random.IntN(2) == 0 {
-				sketched.buildAllAhead(&builders, sketched.store.Chunks)
+				buildAllAhead(sketched, &builders, sketched.Store.Chunks)
 			}
 			if random.IntN(4) == 0 {
 				serial.ProtectUndoable()
@@ -100,10 +103,10 @@ func TestForegoneRowsAreWrittenAndProtectedAsOthersAre(t *testing.T) {
 			require.Equal(t, serial.Footprint(), sketched.Footprint(), about)
 			require.Equal(t, serial.Locks(), sketched.Locks(), about)
 			require.Equal(t, serial.HoldsLocks(), sketched.HoldsLocks(), about)
-			require.Equal(t, serial.protection.marks.written, sketched.protection.marks.written, about)
+			require.Equal(t, serial.WrittenMarks(), sketched.WrittenMarks(), about)
 		}
-		require.Equal(t, serial.changed["t"].count, sketched.changed["t"].count, "seed %d", seed)
-		require.Equal(t, serial.flush(), sketched.flush(), "seed %d", seed)
+		require.Equal(t, serial.Changed["t"].Count, sketched.Changed["t"].Count, "seed %d", seed)
+		require.Equal(t, serial.MustFlush(), sketched.MustFlush(), "seed %d", seed)
 		builders.Stop()
 	}
 }

@@ -41,10 +41,10 @@ func (r *Rows) nextRow(ctx *sql.Context) (row layout.Row, _ error) {
 		}
 		return row, nil
 	}
-	if box := r.spans[0].box; box != nil && !r.covering {
+	if box := r.Spans[0].box; box != nil && !r.covering {
 		return r.nextCandidate(ctx, box)
 	}
-	entry, err := r.nextEntry(ctx, &r.spans[0])
+	entry, err := r.nextEntry(ctx, &r.Spans[0])
 	if err != nil || !entry.Exists() {
 		return layout.Row{}, err
 	}
@@ -53,21 +53,21 @@ func (r *Rows) nextRow(ctx *sql.Context) (row layout.Row, _ error) {
 
 // forereadSpan gives nil if the first span has not been read beforehand.
 func (r *Rows) forereadSpan(ctx *sql.Context) *forereadSpan {
-	if f := r.foreread; f != nil && f.owner == r && len(r.spans) > f.following {
-		return &f.spans[len(f.spans)+f.following-len(r.spans)]
+	if f := r.foreread; f != nil && f.owner == r && len(r.Spans) > f.following {
+		return &f.spans[len(f.spans)+f.following-len(r.Spans)]
 	}
-	if len(r.spans) < fewestForeread || r.cursor != nil || r.storage.Source.Scratch != nil || r.index.Spatial {
+	if len(r.Spans) < fewestForeread || r.cursor != nil || r.storage.Source.Scratch != nil || r.Index.Spatial {
 		return nil
 	}
-	read := make([]forereadSpan, min(len(r.spans), mostForeread))
-	r.foreread = &foreread{r, read, len(r.spans) - len(read)}
+	read := make([]forereadSpan, min(len(r.Spans), mostForeread))
+	r.foreread = &foreread{r, read, len(r.Spans) - len(read)}
 	if turns.HasSpareProcessors() {
 		// A span that fails is not whole, and so fails again in its turn.
 		_ = parallel.InShares(len(read), fewestForeread/4, func(first, end int) (err error) {
 			scout := *r
 			scout.rowKey = nil
 			for i := first; i < end && err == nil && !r.isCold(); i++ {
-				read[i], err = scout.readWhole(ctx, r.spans[i])
+				read[i], err = scout.readWhole(ctx, r.Spans[i])
 			}
 			return err
 		})
@@ -76,11 +76,11 @@ func (r *Rows) forereadSpan(ctx *sql.Context) *forereadSpan {
 }
 
 // readWhole moves a scout over a span, if that is short.
-func (r *Rows) readWhole(ctx *sql.Context, s span) (read forereadSpan, _ error) {
+func (r *Rows) readWhole(ctx *sql.Context, s Span) (read forereadSpan, _ error) {
 	if s.spelt > 0 || len(s.spellings) > 0 {
 		return read, nil
 	}
-	r.spans, r.cursor = []span{s}, nil
+	r.Spans, r.cursor = []Span{s}, nil
 	for range forereadEntries {
 		row, err := r.nextRow(ctx)
 		if err != nil {
@@ -88,7 +88,7 @@ func (r *Rows) readWhole(ctx *sql.Context, s span) (read forereadSpan, _ error) 
 		} else if row.Exists() {
 			read.rows = append(read.rows, row)
 		}
-		if read.isWhole = len(r.spans) == 0; read.isWhole {
+		if read.isWhole = len(r.Spans) == 0; read.isWhole {
 			return read, nil
 		}
 	}

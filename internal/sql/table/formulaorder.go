@@ -8,9 +8,9 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// checkFormulaOrder refuses an expression that reads its own column, or a later one that is computed too. Columns are
+// CheckFormulaOrder refuses an expression that reads its own column, or a later one that is computed too. Columns are
 // computed in their order, so it would see NULL or an outdated value.
-func checkFormulaOrder(l *layout.Layout) error {
+func CheckFormulaOrder(l *layout.Layout) error {
 	const erFormulaOrder, erDefaultOrder = 3107, 3767
 	for i, column := range l.Columns {
 		if !column.Generated && !strings.HasPrefix(column.Default, "(") {
@@ -33,4 +33,4 @@ func checkFormulaOrder(l *layout.Layout) error {
 }
 
 // CheckFormulaOrder is for an ALTER TABLE, whose clauses may pass through a wrong order on their way.
-func (t *Table) CheckFormulaOrder() error { return checkFormulaOrder(t.currentLayout()) }
+func (t *Table) CheckFormulaOrder() error { return CheckFormulaOrder(t.CurrentLayout()) }

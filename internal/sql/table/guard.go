@@ -13,11 +13,11 @@ import (
 )
 
 // checkWritable readies the root for a change to a table, or refuses one that could not be kept correct.
-func (r *Root) checkWritable(ctx *sql.Context, name string, table *contents) error {
-	if err := r.makeWritable(); err != nil {
+func (r *Root) checkWritable(ctx *sql.Context, name string, table *Contents) error {
+	if err := r.MakeWritable(); err != nil {
 		return err
 	}
-	if isSystemTable(name) {
+	if IsSystemTable(name) {
 		return fmt.Errorf("table %s is read-only", name)
 	}
 	reason, err := r.unwritable(ctx, name, table)
@@ -28,9 +28,9 @@ func (r *Root) checkWritable(ctx *sql.Context, name string, table *contents) err
 	return err
 }
 
-func (r *Root) unwritable(ctx *sql.Context, name string, table *contents) (reason string, err error) {
+func (r *Root) unwritable(ctx *sql.Context, name string, table *Contents) (reason string, err error) {
 	if table != nil { // one that cannot be read can only be dropped, which what lies in it does not hinder
-		if reason, err := r.unmergeable(ctx, table); reason != "" || err != nil {
+		if reason, err := r.Unmergeable(ctx, table); reason != "" || err != nil {
 			return reason, err
 		}
 	}
@@ -43,12 +43,12 @@ func (r *Root) unwritable(ctx *sql.Context, name string, table *contents) (reaso
 	return "", err
 }
 
-// unmergeable has the reasons that lie in the table itself. They also stop a merge, which fires no triggers.
-func (r *Root) unmergeable(ctx *sql.Context, table *contents) (reason string, err error) {
-	if reason := table.layout.Unwritable(); reason != "" {
+// Unmergeable has the reasons that lie in the table itself. They also stop a merge, which fires no triggers.
+func (r *Root) Unmergeable(ctx *sql.Context, table *Contents) (reason string, err error) {
+	if reason := table.Layout.Unwritable(); reason != "" {
 		return reason, nil
 	}
-	unsettled, err := r.hasArtifacts(ctx, table.artifacts)
+	unsettled, err := r.hasArtifacts(ctx, table.Artifacts)
 	if unsettled {
 		reason = artifactsInWords
 	}
@@ -62,7 +62,7 @@ func (r *Root) hasArtifacts(ctx *sql.Context, artifacts chunk.Addr) (bool, error
 	if artifacts.IsZero() {
 		return false, nil
 	}
-	data, err := r.storage.Source.Chunks.Get(ctx, artifacts)
+	data, err := r.Storage.Source.Chunks.Get(ctx, artifacts)
 	if err != nil {
 		return false, err
 	}

@@ -42,7 +42,7 @@ func (t *Table) newIndex(l *layout.Layout, described *layout.Index) *index {
 
 // GetIndexes implements sql.IndexAddressable.
 func (t *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {
-	l := t.currentLayout()
+	l := t.CurrentLayout()
 	indexes := make([]sql.Index, 0, 1+len(l.Indexes))
 	if !l.Keyless {
 		indexes = append(indexes, t.newIndex(l, l.Primary))
@@ -74,7 +74,7 @@ func (t *Table) SkipIndexCosting() bool { return false }
 func (t *Table) LookupForExpressions(
 	ctx *sql.Context, filters ...sql.Expression,
 ) (_ sql.IndexLookup, _ *sql.FuncDepSet, rest sql.Expression, ok bool, _ error) {
-	l := t.currentLayout()
+	l := t.CurrentLayout()
 	if lookup, found := t.spatialLookup(ctx, l, filters); found {
 		return lookup, nil, expression.JoinAnd(filters...), true, nil
 	}

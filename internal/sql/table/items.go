@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -20,14 +21,14 @@ func (i Item) IsCalled(name string) bool { return reflog.SameName(i.name, name) 
 
 // Items lists them all. The words of a full-text index count as part of their table.
 func (r *Root) Items(ctx *sql.Context) (items []Item, _ error) {
-	names, err := r.allNames(ctx)
+	names, err := r.AllNames(ctx)
 	if err != nil {
 		return nil, err
 	}
-	listed := []string{fragmentTable, procedureTable, functionTable}
-	if slices.ContainsFunc(names, func(name string) bool { return isSystemTable(name) && !slices.Contains(listed, name) }) {
+	listed := []string{FragmentTable, procedureTable, functionTable}
+	if slices.ContainsFunc(names, func(name string) bool { return IsSystemTable(name) && !slices.Contains(listed, name) }) {
 		for _, name := range names {
-			if table, err := r.get(ctx, name); err != nil && !isBadDefinition(err) {
+			if table, err := r.Get(ctx, name); err != nil && !IsBadDefinition(err) {
 				return nil, err
 			} else if table != nil {
 				listed = append(listed, fullTextTablesOf(table)...)
@@ -71,9 +72,9 @@ func (r *Root) FirstAddedSince(ctx *sql.Context, before *Root) (_ Item, found bo
 	if err != nil {
 		return Item{}, false, err
 	}
-	var had set[Item]
+	var had set.Of[Item]
 	for _, item := range earlier {
-		had.add(item)
+		had.Add(item)
 	}
 	for _, item := range items {
 		if !had[item] {
@@ -81,14 +82,14 @@ func (r *Root) FirstAddedSince(ctx *sql.Context, before *Root) (_ Item, found bo
 		} else if item.kind != tableItem {
 			continue
 		}
-		was, wasErr := before.get(ctx, item.name)
-		is, isErr := r.get(ctx, item.name)
+		was, wasErr := before.Get(ctx, item.name)
+		is, isErr := r.Get(ctx, item.name)
 		for _, err := range []error{wasErr, isErr} {
-			if err != nil && !isBadDefinition(err) {
+			if err != nil && !IsBadDefinition(err) {
 				return Item{}, false, err
 			}
 		}
-		if (was == nil) != (is == nil) || was != nil && !shareTag(was.layout, is.layout) {
+		if (was == nil) != (is == nil) || was != nil && !ShareTag(was.Layout, is.Layout) {
 			return item, true, nil
 		}
 	}

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"strings"
@@ -9,17 +9,18 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 // redefineAsBefore changes a definition as Dolt or an earlier release could, and leaves the stored rows alone.
-func (s *session) redefineAsBefore(name string, change func(*layout.Definition)) {
-	table, err := s.table(name).writable(s.ctx)
-	require.NoError(s.t, err)
-	definition, next := table.layout.Definition(), table.copy()
+func redefineAsBefore(s *tabletest.Session, name string, change func(*layout.Definition)) {
+	table, err := s.MustTable(name).Writable(s.Ctx)
+	require.NoError(s.T, err)
+	definition, next := table.Layout.Definition(), table.Copy()
 	change(definition)
-	next.layout, err = definition.Build()
-	require.NoError(s.t, err)
-	require.NoError(s.t, s.redefine(s.ctx, name, next))
+	next.Layout, err = definition.Build()
+	require.NoError(s.T, err)
+	require.NoError(s.T, s.Redefine(s.Ctx, name, next))
 }
 
 func withFormula(column, text string) func(*layout.Definition) {
@@ -41,34 +42,34 @@ func TestAFormulaKeepsTheValueThatEarlierReleasesGave(t *testing.T) {
 		{"VARCHAR(20)", "SEC_TO_TIME(price)", "00:00:01.500000"},
 		{"JSON", "d", "2.5"},
 	} {
-		s := newFixture(t).open(chunk.Addr{})
-		s.must("CREATE TABLE t (day DATE, d DOUBLE, f FLOAT, price FLOAT, v " + c.typ + " AS (NULL))")
-		s.redefineAsBefore("t", func(d *layout.Definition) {
+		s := tabletest.New(t).Open(chunk.Addr{})
+		s.Must("CREATE TABLE t (day DATE, d DOUBLE, f FLOAT, price FLOAT, v " + c.typ + " AS (NULL))")
+		redefineAsBefore(s, "t", func(d *layout.Definition) {
 			d.Columns[d.ColumnByName("price")].SQLType = "float(8,2)"
 			withFormula("v", c.formula)(d)
 		})
 		if strings.Contains(c.formula, "INTERVAL") {
-			s.must("CREATE INDEX v ON t (v)")
+			s.Must("CREATE INDEX v ON t (v)")
 		}
-		s.must("INSERT INTO t (day, d, f, price) VALUES ('2024-01-01', 2.5, 0.1, 1.5)", "ALTER TABLE t ADD n INT FIRST")
-		assert.Equal(t, c.want, s.ask("SELECT CONCAT(v) FROM t"), c.formula)
-		assert.Equal(t, "1 affected", s.ask("DELETE FROM t WHERE d"), c.formula)
+		s.Must("INSERT INTO t (day, d, f, price) VALUES ('2024-01-01', 2.5, 0.1, 1.5)", "ALTER TABLE t ADD n INT FIRST")
+		assert.Equal(t, c.want, s.Ask("SELECT CONCAT(v) FROM t"), c.formula)
+		assert.Equal(t, "1 affected", s.Ask("DELETE FROM t WHERE d"), c.formula)
 	}
 }
 
 // withOlderFormula has a table t, whose column v has a formula in the spelling of an earlier release.
-func withOlderFormula(t *testing.T, typ, formula string) *session {
-	s := newFixture(t).open(chunk.Addr{})
-	s.must("CREATE TABLE t (kind TEXT COLLATE utf8mb4_0900_ai_ci, day DATE, d DOUBLE, f FLOAT, v " + typ + " AS (NULL) STORED)")
-	s.redefineAsBefore("t", withFormula("v", formula))
+func withOlderFormula(t *testing.T, typ, formula string) *tabletest.Session {
+	s := tabletest.New(t).Open(chunk.Addr{})
+	s.Must("CREATE TABLE t (kind TEXT COLLATE utf8mb4_0900_ai_ci, day DATE, d DOUBLE, f FLOAT, v " + typ + " AS (NULL) STORED)")
+	redefineAsBefore(s, "t", withFormula("v", formula))
 	return s
 }
 
 const olderRow = " (kind, day, d, f) VALUES ('straße', '2024-01-01', 2.5, 0.1)"
 
 // shownFormula is that of v.
-func (s *session) shownFormula() string {
-	_, rest, _ := strings.Cut(s.showCreate("t"), "GENERATED ALWAYS AS ")
+func shownFormula(s *tabletest.Session) string {
+	_, rest, _ := strings.Cut(showCreate(s, "t"), "GENERATED ALWAYS AS ")
 	formula, _, _ := strings.Cut(rest, " STORED")
 	return formula
 }
@@ -80,12 +81,12 @@ func TestAnOlderFormulaIsShownAsWhatItComputesAndItsCopiesAgree(t *testing.T) {
 		{"YEAR", "d + 2018.2", "2021"},
 	} {
 		s := withOlderFormula(t, c.typ, c.formula)
-		s.must("INSERT INTO t" + olderRow)
-		assert.Equal(t, c.want+","+c.want, s.ask("SELECT CONCAT(v), CONCAT("+s.shownFormula()+") FROM t"))
+		s.Must("INSERT INTO t" + olderRow)
+		assert.Equal(t, c.want+","+c.want, s.Ask("SELECT CONCAT(v), CONCAT("+shownFormula(s)+") FROM t"))
 
-		dump := s.showCreate("t")
-		s.must("CREATE TABLE twin LIKE t", "DROP TABLE t", dump, "INSERT INTO t"+olderRow, "INSERT INTO twin"+olderRow)
-		assert.Equal(t, c.want+","+c.want, s.ask("SELECT CONCAT(t.v), CONCAT(twin.v) FROM t, twin"))
+		dump := showCreate(s, "t")
+		s.Must("CREATE TABLE twin LIKE t", "DROP TABLE t", dump, "INSERT INTO t"+olderRow, "INSERT INTO twin"+olderRow)
+		assert.Equal(t, c.want+","+c.want, s.Ask("SELECT CONCAT(t.v), CONCAT(twin.v) FROM t, twin"))
 	}
 }
 
@@ -95,15 +96,15 @@ func TestAnOlderFormulaGoesOnStoringWhatItsWriterComputed(t *testing.T) {
 		"LEAST(day, '2023-12-31 23:59:59')":                    "2023-12-31 23:59:59",
 	} {
 		s := withOlderFormula(t, "TEXT", formula)
-		s.must("INSERT INTO t" + olderRow)
-		assert.Equal(t, want, s.ask("SELECT v FROM t"))
+		s.Must("INSERT INTO t" + olderRow)
+		assert.Equal(t, want, s.Ask("SELECT v FROM t"))
 	}
 }
 
 func TestAnIndexedFormulaWithAFloatIntervalTakesHalfADay(t *testing.T) {
-	s := newFixture(t).open(chunk.Addr{})
-	s.must("CREATE TABLE t (id INT PRIMARY KEY, day DATE DEFAULT '2024-01-10', f FLOAT, v DATE AS (day + INTERVAL f DAY), KEY (v))",
+	s := tabletest.New(t).Open(chunk.Addr{})
+	s.Must("CREATE TABLE t (id INT PRIMARY KEY, day DATE DEFAULT '2024-01-10', f FLOAT, v DATE AS (day + INTERVAL f DAY), KEY (v))",
 		"INSERT INTO t (id, f) VALUES (1, 0.5), (2, 1.5), (3, 2.5), (4, -2.5), (5, 0.6)")
-	assert.Equal(t, "10; 12; 12; 8; 11", s.ask("SELECT DAY(v) FROM t ORDER BY id"))
-	assert.Equal(t, "2 affected", s.ask("DELETE FROM t WHERE v = '2024-01-12'"))
+	assert.Equal(t, "10; 12; 12; 8; 11", s.Ask("SELECT DAY(v) FROM t ORDER BY id"))
+	assert.Equal(t, "2 affected", s.Ask("DELETE FROM t WHERE v = '2024-01-12'"))
 }

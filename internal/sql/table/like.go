@@ -9,7 +9,7 @@ import (
 // DefineLike gives a new table the definition of another, without its foreign keys. The engine's copy would lack the
 // lengths of prefixes, and all checks of a table with a virtual column.
 func (t *Table) DefineLike(ctx *sql.Context, model *Table) error {
-	d := model.currentLayout().Definition()
+	d := model.CurrentLayout().Definition()
 	tags, columns := make(map[uint64]uint64), d.Columns
 	d.Columns = nil
 	for _, column := range columns {

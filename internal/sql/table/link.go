@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -29,25 +30,25 @@ const (
 	numberIncompatibleTypes = 3780
 )
 
-// link is a foreign key, with the places of its columns in the present versions of its tables.
+// Link is a foreign key, with the places of its columns in the present versions of its tables.
 // Both ends encode and order their values alike, so a reference from one is a search key for the other.
-type link struct {
-	key           serial.ForeignKey
-	child, parent end
+type Link struct {
+	Key           serial.ForeignKey
+	Child, Parent LinkEnd
 }
 
-// end is the child's or the parent's side of a link.
-type end struct {
-	name string
-	// table is nil if it does not exist.
-	table *contents
-	// columns are the leading fields of the table's maps[position].
-	columns  []int
+// LinkEnd is the child's or the parent's side of a link.
+type LinkEnd struct {
+	Name string
+	// Table is nil if it does not exist.
+	Table *Contents
+	// Columns are the leading fields of the table's maps[position].
+	Columns  []int
 	position int
 }
 
-// link fails if the key cannot be enforced. Only the parent table may be missing, and only if the key is unresolved.
-func (r *Root) link(ctx *sql.Context, key serial.ForeignKey) (*link, error) {
+// LinkOf fails if the key cannot be enforced. Only the parent table may be missing, and only if the key is unresolved.
+func (r *Root) LinkOf(ctx *sql.Context, key serial.ForeignKey) (*Link, error) {
 	return r.linkIf(ctx, key, areComparable)
 }
 
@@ -56,26 +57,26 @@ func (r *Root) linkIf(
 	ctx *sql.Context,
 	key serial.ForeignKey,
 	match func(a, b layout.Codec) bool,
-) (_ *link, err error) {
-	l := &link{key: key}
-	if l.child, err = r.end(ctx, key.Name, key.Child); err != nil {
+) (_ *Link, err error) {
+	l := &Link{Key: key}
+	if l.Child, err = r.end(ctx, key.Name, key.Child); err != nil {
 		return nil, err
 	}
-	if l.parent, err = r.end(ctx, key.Name, key.Parent); err != nil {
+	if l.Parent, err = r.end(ctx, key.Name, key.Parent); err != nil {
 		return nil, err
 	}
 	switch {
-	case l.child.table == nil:
+	case l.Child.Table == nil:
 		return nil, sql.ErrTableNotFound.New(key.Child.Table)
-	case l.parent.table == nil && isResolved(key):
+	case l.Parent.Table == nil && IsResolved(key):
 		return nil, sql.ErrTableNotFound.New(key.Parent.Table)
-	case l.parent.table == nil:
+	case l.Parent.Table == nil:
 		return l, nil
-	case len(l.child.columns) != len(l.parent.columns):
+	case len(l.Child.Columns) != len(l.Parent.Columns):
 		return nil, sql.ErrForeignKeyColumnCountMismatch.New()
 	}
-	for i := range l.child.columns {
-		child, parent := l.child.column(i), l.parent.column(i)
+	for i := range l.Child.Columns {
+		child, parent := l.Child.column(i), l.Parent.column(i)
 		if !match(child.Codec, parent.Codec) {
 			return nil, mysql.NewSQLError(numberIncompatibleTypes, "",
 				"columns %s and %s of foreign key %s differ in type or collation", child.Name, parent.Name, key.Name)
@@ -106,83 +107,83 @@ func areComparableOrTexts(a, b layout.Codec) bool {
 	return areComparable(a, b) || a.Encoding == b.Encoding && types.IsTextOnly(a.Type) && types.IsTextOnly(b.Type)
 }
 
-func (r *Root) end(ctx *sql.Context, key string, stored serial.ForeignKeyEnd) (e end, err error) {
-	if e.name, e.table, err = r.find(ctx, stored.Table); e.table == nil {
+func (r *Root) end(ctx *sql.Context, key string, stored serial.ForeignKeyEnd) (e LinkEnd, err error) {
+	if e.Name, e.Table, err = r.Find(ctx, stored.Table); e.Table == nil {
 		return e, err
 	}
-	l := e.table.layout
+	l := e.Table.Layout
 	for _, tag := range stored.Tags {
-		e.columns = append(e.columns, l.ColumnByTag(tag))
+		e.Columns = append(e.Columns, l.ColumnByTag(tag))
 	}
 	if len(stored.Tags) == 0 {
 		for _, name := range stored.Columns {
-			e.columns = append(e.columns, l.ColumnByName(name))
+			e.Columns = append(e.Columns, l.ColumnByName(name))
 		}
 	}
-	if len(e.columns) == 0 || slices.Contains(e.columns, -1) {
+	if len(e.Columns) == 0 || slices.Contains(e.Columns, -1) {
 		return e, mysql.NewSQLError(numberColumnNeeded, "",
-			"foreign key %s needs the columns %v of table %s", key, stored.Columns, e.name)
+			"foreign key %s needs the columns %v of table %s", key, stored.Columns, e.Name)
 	}
-	if slices.ContainsFunc(e.columns, func(i int) bool { return l.Columns[i].Virtual || l.Columns[i].MayBeLarge() }) {
+	if slices.ContainsFunc(e.Columns, func(i int) bool { return l.Columns[i].Virtual || l.Columns[i].MayBeLarge() }) {
 		return e, hook.Unsupported("foreign key %s cannot have a virtual, TEXT, BLOB, JSON or spatial column", key)
 	}
 	if e.position = e.chooseIndex(stored.Index); e.position < 0 {
 		return e, mysql.NewSQLError(numberIndexNeeded, "",
-			"foreign key %s needs an index of table %s that starts with the columns %v", key, e.name, stored.Columns)
+			"foreign key %s needs an index of table %s that starts with the columns %v", key, e.Name, stored.Columns)
 	}
 	return e, nil
 }
 
 // chooseIndex keeps to the stored index while that serves. Otherwise it prefers one that is unique on the columns.
-func (e *end) chooseIndex(stored string) int {
+func (e *LinkEnd) chooseIndex(stored string) int {
 	best := -1
-	for i := range e.table.maps {
-		index := e.table.index(i)
-		startsWithColumns := len(index.Fields) >= len(e.columns) && slices.EqualFunc(
-			index.Fields[:len(e.columns)], e.columns,
+	for i := range e.Table.Maps {
+		index := e.Table.Index(i)
+		startsWithColumns := len(index.Fields) >= len(e.Columns) && slices.EqualFunc(
+			index.Fields[:len(e.Columns)], e.Columns,
 			func(field layout.KeyField, column int) bool { return field.Column == column && field.IsWhole() })
 		switch {
 		case !startsWithColumns || !index.Searchable:
 		case index.Name == stored:
 			return i
-		case best < 0 || e.isUniqueIn(index) && !e.isUniqueIn(e.table.index(best)):
+		case best < 0 || e.isUniqueIn(index) && !e.isUniqueIn(e.Table.Index(best)):
 			best = i
 		}
 	}
 	return best
 }
 
-func (e *end) isUniqueIn(index *layout.Index) bool {
-	return index.Unique && len(index.Declared) == len(e.columns)
+func (e *LinkEnd) isUniqueIn(index *layout.Index) bool {
+	return index.Unique && len(index.Declared) == len(e.Columns)
 }
 
-func (e *end) index() *layout.Index        { return e.table.index(e.position) }
-func (e *end) order() tuple.Order          { return e.index().Order[:len(e.columns)] }
-func (e *end) column(i int) *layout.Column { return &e.table.layout.Columns[e.columns[i]] }
+func (e *LinkEnd) index() *layout.Index        { return e.Table.Index(e.position) }
+func (e *LinkEnd) order() tuple.Order          { return e.index().Order[:len(e.Columns)] }
+func (e *LinkEnd) column(i int) *layout.Column { return &e.Table.Layout.Columns[e.Columns[i]] }
 
-// resolved returns the key as it should now be stored.
-func (l *link) resolved() serial.ForeignKey {
-	key := l.key
-	if l.parent.table != nil {
-		key.Child, key.Parent = l.child.stored(), l.parent.stored()
+// Resolved returns the key as it should now be stored.
+func (l *Link) Resolved() serial.ForeignKey {
+	key := l.Key
+	if l.Parent.Table != nil {
+		key.Child, key.Parent = l.Child.stored(), l.Parent.stored()
 	}
 	return key
 }
 
-func (e *end) stored() serial.ForeignKeyEnd {
-	stored := serial.ForeignKeyEnd{Table: e.name}
+func (e *LinkEnd) stored() serial.ForeignKeyEnd {
+	stored := serial.ForeignKeyEnd{Table: e.Name}
 	if e.position > 0 { // Dolt gives the primary key no name
 		stored.Index = e.index().Name
 	}
-	for i := range e.columns {
+	for i := range e.Columns {
 		stored.Tags, stored.Columns = append(stored.Tags, e.column(i).Tag), append(stored.Columns, e.column(i).Name)
 	}
 	return stored
 }
 
-// reference returns a row's values in the key's columns, with each text in its plain spelling.
+// Reference returns a row's values in the key's columns, with each text in its plain spelling.
 // It is nil if there is no row, or one of them is NULL.
-func (e *end) reference(row layout.Row) tuple.Tuple {
+func (e *LinkEnd) Reference(row layout.Row) tuple.Tuple {
 	if spelt := e.spelling(row); spelt != nil {
 		return e.referenceOf(spelt)
 	}
@@ -190,11 +191,11 @@ func (e *end) reference(row layout.Row) tuple.Tuple {
 }
 
 // spelling is reference with each text as the row has it.
-func (e *end) spelling(row layout.Row) tuple.Tuple {
+func (e *LinkEnd) spelling(row layout.Row) tuple.Tuple {
 	if !row.Exists() {
 		return nil
 	}
-	fields := make([][]byte, len(e.columns))
+	fields := make([][]byte, len(e.Columns))
 	for i := range fields {
 		if fields[i] = row.At(e.column(i).Place); fields[i] == nil {
 			return nil
@@ -203,12 +204,12 @@ func (e *end) spelling(row layout.Row) tuple.Tuple {
 	return tuple.Append(nil, fields...)
 }
 
-func (e *end) referenceOf(spelt tuple.Tuple) tuple.Tuple {
-	return edits.Plain(e.index(), len(e.columns), spelt)
+func (e *LinkEnd) referenceOf(spelt tuple.Tuple) tuple.Tuple {
+	return edits.Plain(e.index(), len(e.Columns), spelt)
 }
 
 // rowKey returns the key of the row that an entry of the end's index stands for.
-func (e *end) rowKey(entry tuple.Tuple) tuple.Tuple {
+func (e *LinkEnd) rowKey(entry tuple.Tuple) tuple.Tuple {
 	if e.position == 0 {
 		return entry
 	}
@@ -216,14 +217,14 @@ func (e *end) rowKey(entry tuple.Tuple) tuple.Tuple {
 }
 
 // mayHaveLeftovers reports whether Dolt may have left entries without a row, which no agreement has ruled out.
-func (e *end) mayHaveLeftovers() bool { return e.table.layout.Keyless }
+func (e *LinkEnd) mayHaveLeftovers() bool { return e.Table.Layout.Keyless }
 
 // search lists the entries that start with a reference, in a settled version of the end's index.
-func (e *end) search(
+func (e *LinkEnd) search(
 	ctx context.Context, storage *edits.Storage, entries edits.Map, reference tuple.Tuple,
 ) iter.Seq2[tuple.Tuple, error] {
 	return func(yield func(tuple.Tuple, error) bool) {
-		fields := make([][]byte, len(e.columns))
+		fields := make([][]byte, len(e.Columns))
 		for i := range fields {
 			fields[i] = reference.Field(i)
 		}
@@ -247,4 +248,45 @@ func (e *end) search(
 			yield(nil, err)
 		}
 	}
+}
+
+// IsLike reports whether both name one table, and columns with the same tags and comparable types.
+func (e *LinkEnd) IsLike(other LinkEnd) bool {
+	if !strings.EqualFold(e.Name, other.Name) || len(e.Columns) != len(other.Columns) {
+		return false
+	}
+	for i := range e.Columns {
+		if e.column(i).Tag != other.column(i).Tag || !areComparable(e.column(i).Codec, other.column(i).Codec) {
+			return false
+		}
+	}
+	return true
+}
+
+// HasLayoutOf reports whether both tables exist, and are stored alike.
+func (e *LinkEnd) HasLayoutOf(other LinkEnd) bool {
+	return e.Table != nil && other.Table != nil && e.Table.Layout.ID == other.Table.Layout.ID
+}
+
+// IsOrphan reports whether a child has a reference that no parent has. Both tables must be settled.
+func (l *Link) IsOrphan(ctx *sql.Context, storage *edits.Storage, reference tuple.Tuple) (bool, error) {
+	if hasParent, err := l.Parent.has(ctx, storage, reference); hasParent || err != nil {
+		return false, err
+	}
+	return l.Child.has(ctx, storage, reference)
+}
+
+func (e *LinkEnd) has(ctx *sql.Context, storage *edits.Storage, reference tuple.Tuple) (bool, error) {
+	if e.Table == nil {
+		return false, nil
+	}
+	for entry, err := range e.search(ctx, storage, e.Table.Maps[e.position], reference) {
+		if err != nil || !e.mayHaveLeftovers() {
+			return err == nil, err
+		}
+		if row, err := e.Table.Maps[0].Find(ctx, storage, e.Table.Layout.Primary, e.rowKey(entry)); row.Exists() || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

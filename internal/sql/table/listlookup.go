@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxListedKeys bounds the keys that are made by combining lists. One list may be longer.
-	maxListedKeys = 1 << 16
+	// MaxListedKeys bounds the keys that are made by combining lists. One list may be longer.
+	MaxListedKeys = 1 << 16
 	// shortList is left to the engine, which compares each of its ranges with every other.
 	shortList = 200
 )
@@ -100,7 +100,7 @@ func listIn(ctx *sql.Context, l *layout.Layout, condition sql.Expression) (_ val
 func (list *valueList) addColumn(ctx *sql.Context, typ sql.Type, choices expression.Tuple, place int) (ok bool) {
 	values := make([]any, len(choices))
 	for i, choice := range choices {
-		if values[i], ok = listedValue(ctx, typ, partsOf(choice)[place]); ok {
+		if values[i], ok = ListedValue(ctx, typ, partsOf(choice)[place]); ok {
 			continue
 		}
 		if values[i], ok = nearestValue(ctx, typ, partsOf(choice)[place]); !ok {
@@ -114,8 +114,8 @@ func (list *valueList) addColumn(ctx *sql.Context, typ sql.Type, choices express
 	return true
 }
 
-// listedValue gives nil for a value that no row has. Many drivers put quotes around numbers.
-func listedValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, ok bool) {
+// ListedValue gives nil for a value that no row has. Many drivers put quotes around numbers.
+func ListedValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, ok bool) {
 	literal, ok := e.(*expression.Literal)
 	if !ok || literal.Value() == nil {
 		return nil, ok
@@ -211,7 +211,7 @@ func keysIn(index *layout.Index, lists []valueList) listedKeys {
 	for found.fields < len(index.Declared) {
 		next := index.Declared[found.fields:]
 		i := slices.IndexFunc(lists, func(list valueList) bool { return slices.Contains(list.columns, next[0]) })
-		if i < 0 || len(found.keys)*len(lists[i].rows) > max(maxListedKeys, len(found.keys), len(lists[i].rows)) {
+		if i < 0 || len(found.keys)*len(lists[i].rows) > max(MaxListedKeys, len(found.keys), len(lists[i].rows)) {
 			break
 		}
 		found.extend(lists[i], next)

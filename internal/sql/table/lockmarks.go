@@ -75,7 +75,7 @@ func (m *lockMarks) noteWrite(table string, primary *layout.Index, key tuple.Tup
 }
 
 // Locks gives the mark of what the transaction has locked, which is zero for nothing.
-func (r *Root) Locks() LockMark { return r.protection.marks.held }
+func (r *Root) Locks() LockMark { return r.Protection.marks.held }
 
 // Exposure is what a transaction depends on only if another has locked a row that it wrote. It is plain data.
 type Exposure struct {
@@ -85,7 +85,7 @@ type Exposure struct {
 
 // Exposure returns nil if nothing was read, unprotected, after a write. It is valid until the Root is used again.
 func (r *Root) Exposure() *Exposure {
-	m := &r.protection.marks
+	m := &r.Protection.marks
 	if m.readsAfter.count == 0 {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -18,55 +19,55 @@ func (t *Table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 }
 
 func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, error) {
-	table, err := t.current(ctx)
+	table, err := t.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	columns, err := t.columns(table.layout)
+	columns, err := t.columns(table.Layout)
 	if err != nil {
 		return nil, err
 	}
-	read := &partition{rows: Rows{reverse: lookup.IsReverse, filter: t.filter, shortcut: t.shortcut}}
+	read := &partition{rows: Rows{reverse: lookup.IsReverse, Filter: t.Filter, shortcut: t.Shortcut}}
 	position := 0
 	if lookup.IsEmpty() {
-		read.rows.spans = []span{{}}
+		read.rows.Spans = []Span{{}}
 	} else {
-		if position = table.indexNamed(storedName(lookup.Index)); position < 0 {
+		if position = table.IndexNamed(storedName(lookup.Index)); position < 0 {
 			return nil, sql.ErrIndexNotFound.New(lookup.Index.ID())
 		}
-		wanted := table.index(position)
+		wanted := table.Index(position)
 		ranges, ok := lookup.Ranges.(sql.MySQLRangeCollection)
 		if !ok {
 			return nil, fmt.Errorf("index %s cannot serve this lookup", wanted.Name)
 		}
 		read.rows.rechecked = wanted.Declared
 		if area, ok := areaOf(ranges); ok {
-			if position, read.rows.spans, err = t.spansOver(ctx, table, position, area, new(cellSearch)); err != nil {
+			if position, read.rows.Spans, err = t.spansOver(ctx, table, position, area, new(cellSearch)); err != nil {
 				return nil, err
 			}
-		} else if !wanted.Searchable || wanted.Spatial || wanted.HasJSONText && mayMissNumbers(ranges) {
-			position, read.rows.spans = 0, scanFor(lookup, ranges)
-		} else if read.rows.spans, err = spansOf(ctx, wanted, ranges); err != nil {
+		} else if !wanted.Searchable || wanted.Spatial || wanted.HasJSONText && coding.MayMissNumbers(ranges) {
+			position, read.rows.Spans = 0, scanFor(lookup, ranges)
+		} else if read.rows.Spans, err = spansOf(ctx, wanted, ranges); err != nil {
 			return nil, err
 		}
 	}
-	if t.backwards {
+	if t.Backwards {
 		read.rows.reverse = !read.rows.reverse
-		slices.Reverse(read.rows.spans)
+		slices.Reverse(read.rows.Spans)
 	}
-	if err := t.start(ctx, &read.rows, table, position, columns); err != nil {
+	if err := t.StartRead(ctx, &read.rows, table, position, columns); err != nil {
 		return nil, err
 	}
-	read.rows.leaveUnread(t.unread)
+	read.rows.LeaveUnread(t.Unread)
 	return read, nil
 }
 
 // scanFor answers a lookup from the rows alone.
-func scanFor(lookup sql.IndexLookup, ranges []sql.MySQLRange) []span {
+func scanFor(lookup sql.IndexLookup, ranges []sql.MySQLRange) []Span {
 	if lookup.IsSpatialLookup {
-		return []span{{}}
+		return []Span{{}}
 	}
-	var all span
+	var all Span
 	for _, r := range ranges {
 		if !isEmptyRange(r) {
 			all.recheck = append(all.recheck, r.Copy()) // the engine reuses its ranges
@@ -75,7 +76,7 @@ func scanFor(lookup sql.IndexLookup, ranges []sql.MySQLRange) []span {
 	if all.recheck == nil {
 		return nil
 	}
-	return []span{all}
+	return []Span{all}
 }
 
 func isEmptyRange(r sql.MySQLRange) bool {
@@ -90,16 +91,16 @@ func isEmptyRange(r sql.MySQLRange) bool {
 	return false
 }
 
-func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]span, error) {
+func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]Span, error) {
 	if len(ranges) > 1 && edits.MayHaveTwins(index) { // the engine takes 'a' and 'a ' in a list for different points
 		ranges = withoutRepeats(ctx, ranges)
 	}
-	spans := make([]span, 0, len(ranges))
+	spans := make([]Span, 0, len(ranges))
 	for _, r := range ranges {
 		if isEmptyRange(r) {
 			continue
 		}
-		fields := make([]interval, len(r))
+		fields := make([]Interval, len(r))
 		for i, column := range r {
 			low, err := edgeOf(ctx, index.Fields[i].Codec, column.LowerBound, true)
 			if err != nil {
@@ -112,10 +113,10 @@ func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]
 			if index.Order[i].Descending { // NULL then comes last, or the index is not searched
 				low, high = high, low
 			}
-			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
+			fields[i] = Interval{Order: index.Order[i], Low: low, High: high, Runes: -1}
 		}
 		if !index.HasPrefix && !edits.MayHaveTwins(index) {
-			spans = append(spans, newSpan(fields))
+			spans = append(spans, NewSpan(fields))
 			continue
 		}
 		for _, s := range widenedSpans(index, fields) {
@@ -137,43 +138,43 @@ func withoutRepeats(ctx *sql.Context, ranges []sql.MySQLRange) []sql.MySQLRange 
 	return slices.CompactFunc(sorted, func(a, b sql.MySQLRange) bool { return compare(a, b) == 0 })
 }
 
-func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow bool) (edge, error) {
+func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow bool) (Edge, error) {
 	switch cut := cut.(type) {
 	case sql.Below:
 		return edgeAt(ctx, codec, cut.Key, isLow)
 	case sql.Above:
 		return edgeAt(ctx, codec, cut.Key, !isLow)
 	case sql.AboveNull:
-		return edge{set: true, inclusive: !isLow}, nil
+		return Edge{Set: true, Inclusive: !isLow}, nil
 	default:
-		return edge{}, nil
+		return Edge{}, nil
 	}
 }
 
-func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (edge, error) {
+func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (Edge, error) {
 	if text, ok := value.(string); ok && scalar.OrdersUnlikeKeys(codec.Type) { // which may be too long for the column
-		return edge{field: textEdge(text).field, set: true, inclusive: inclusive}, nil
+		return Edge{Field: textEdge(text).Field, Set: true, Inclusive: inclusive}, nil
 	}
 	field, err := codec.Append(ctx, nil, nil, value)
-	return edge{field: field, set: true, inclusive: inclusive}, err
+	return Edge{Field: field, Set: true, Inclusive: inclusive}, err
 }
 
 // widenToPrefix turns an interval of whole values into one that holds all their prefixes.
 //
 // A prefix is cut by bytes, but a collation weighs runes: under it, equal texts may keep different numbers of runes,
 // the last of them broken. So, unless equal means identical, only the runes that always survive the cut can be used.
-func (iv *interval) widenToPrefix(field layout.KeyField) {
-	byBytes := iv.order.Collation == nil || iv.isPoint() && !scalar.IsLenient(field.Codec.Type)
+func (iv *Interval) widenToPrefix(field layout.KeyField) {
+	byBytes := iv.Order.Collation == nil || iv.isPoint() && !scalar.IsLenient(field.Codec.Type)
 	if !byBytes {
-		iv.runes = field.Prefix / utf8.UTFMax
+		iv.Runes = field.Prefix / utf8.UTFMax
 	}
-	for _, e := range []*edge{&iv.low, &iv.high} {
+	for _, e := range []*Edge{&iv.Low, &iv.High} {
 		switch {
-		case e.field == nil:
+		case e.Field == nil:
 		case byBytes:
-			e.field, e.inclusive = e.field[:min(len(e.field), field.Prefix+1)], true
+			e.Field, e.Inclusive = e.Field[:min(len(e.Field), field.Prefix+1)], true
 		default:
-			e.field, e.inclusive = leadingRunes(e.field, iv.runes), true
+			e.Field, e.Inclusive = leadingRunes(e.Field, iv.Runes), true
 		}
 	}
 }

@@ -26,17 +26,18 @@ const (
 // underLimit is a key of the context that the nodes under a LIMIT are built with.
 type underLimit struct{}
 
-func buildLimit(ctx *sql.Context, executor sql.NodeExecBuilder, limit *plan.Limit, row sql.Row) (sql.RowIter, error) {
+// BuildLimit tells the reads under a LIMIT that they may be cut short.
+func BuildLimit(ctx *sql.Context, executor sql.NodeExecBuilder, limit *plan.Limit, row sql.Row) (sql.RowIter, error) {
 	if ctx.Value(underLimit{}) != nil {
 		return nil, nil
 	}
 	return executor.Build(ctx.WithContext(context.WithValue(ctx.Context, underLimit{}, true)), limit, row)
 }
 
-// buildLookupJoin runs an inner or left join that searches an index of ours for each row. The engine's builds a plan
+// BuildLookupJoin runs an inner or left join that searches an index of ours for each row. The engine's builds a plan
 // for each search and waits for each leaf in turn; this one starts many searches at once. It returns no iterator for
 // another join.
-func buildLookupJoin(
+func BuildLookupJoin(
 	ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.JoinNode, outer sql.Row,
 ) (sql.RowIter, error) {
 	right, _ := plantree.TableUnder(join.Right())
@@ -46,7 +47,7 @@ func buildLookupJoin(
 		return nil, nil
 	}
 	table, _ := plantree.TableOf(search).(*Table)
-	if table == nil || table.currentLayout().HasVirtual {
+	if table == nil || table.CurrentLayout().HasVirtual {
 		return nil, nil
 	}
 	left, err := executor.Build(ctx, join.Left(), nil)
@@ -116,7 +117,7 @@ func (j *lookupJoin) Next(ctx *sql.Context) (sql.Row, error) {
 
 func (j *lookupJoin) startProbes(ctx *sql.Context) {
 	j.probes = make([]probe, 0, j.size)
-	for size := 0; len(j.probes) < j.size && size < aheadBytes && j.err == nil; {
+	for size := 0; len(j.probes) < j.size && size < AheadBytes && j.err == nil; {
 		var p probe
 		if p.left, j.err = j.left.Next(ctx); j.err == nil {
 			p.left = p.left[len(p.left)-j.leftWidth:]
@@ -125,7 +126,7 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 		}
 	}
 	var err error
-	if chunks := j.table.root.storage.Source.Chunks; chunk.Cold(chunks) != nil {
+	if chunks := j.table.Root.Storage.Source.Chunks; chunk.Cold(chunks) != nil {
 		j.size = min(8*j.size, chunk.MaxPrefetched/2)
 		err = prefetch(ctx, chunks, j.probes, scoutProbe)
 	} else {
@@ -141,10 +142,10 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 
 // scoutProbe reads what the first matches of a probe will need.
 func scoutProbe(ctx *sql.Context, p probe) error {
-	if p.matches == nil || len(p.matches.spans) == 0 {
+	if p.matches == nil || len(p.matches.Spans) == 0 {
 		return nil
 	}
-	if err := p.matches.readFirst(ctx, p.matches.spans[0]); err != nil {
+	if err := p.matches.readFirst(ctx, p.matches.Spans[0]); err != nil {
 		return err
 	}
 	return p.matches.scout(ctx, maxProbes)
@@ -173,14 +174,14 @@ func (p *probe) begin(ctx *sql.Context) {
 	if r == nil {
 		return
 	}
-	if r.position > 0 || len(r.spans) != 1 || r.spans[0].onlyKey(len(r.index.Fields)) == nil || r.isCold() {
+	if r.position > 0 || len(r.Spans) != 1 || r.Spans[0].OnlyKey(len(r.Index.Fields)) == nil || r.isCold() {
 		p.begun, p.err = r.Advance(ctx)
 		return
 	}
 	own, scratch := r.inScratch()
 	defer scratch.Reset()
 	p.begun, p.err = own.Advance(ctx)
-	r.spans, r.row.Key, r.row.Value = nil, bytes.Clone(own.row.Key), bytes.Clone(own.row.Value)
+	r.Spans, r.Stored.Key, r.Stored.Value = nil, bytes.Clone(own.Stored.Key), bytes.Clone(own.Stored.Value)
 }
 
 func (p *probe) next(ctx *sql.Context) (sql.Row, error) {
@@ -198,3 +199,6 @@ func (p *probe) next(ctx *sql.Context) (sql.Row, error) {
 		return p.matches.Next(ctx)
 	}
 }
+
+// AheadBytes bounds the text of the pages that are being converted or waiting. A larger page goes alone.
+const AheadBytes = 8 << 20

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"encoding/binary"
@@ -14,28 +14,29 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 func TestAFractionThatDoltLeftInANarrowedColumnIsCut(t *testing.T) {
-	s := newFixture(t).open(chunk.Addr{})
+	s := tabletest.New(t).Open(chunk.Addr{})
 	stored := time.Date(2024, 12, 31, 23, 59, 59, 7e8, time.UTC)
 	codec := layout.Codec{Type: types.Datetime, Encoding: tuple.Datetime}
-	value, err := codec.Decode(s.ctx, nil, binary.LittleEndian.AppendUint64(nil, uint64(stored.UnixMicro())))
+	value, err := codec.Decode(s.Ctx, nil, binary.LittleEndian.AppendUint64(nil, uint64(stored.UnixMicro())))
 	require.NoError(t, err)
-	shown, err := scalar.WireValue(s.ctx, codec.Type, nil, value)
+	shown, err := scalar.WireValue(s.Ctx, codec.Type, nil, value)
 	require.NoError(t, err)
 	require.Equal(t, "2024-12-31 23:59:59", shown.ToString())
-	text, err := coerce.Text(s.ctx, value, codec.Type)
+	text, err := coerce.Text(s.Ctx, value, codec.Type)
 	require.NoError(t, err)
 	require.Equal(t, shown.ToString(), text)
 }
 
 func TestANarrowedTimeIsCopiedAndComputedWithAsItIsShown(t *testing.T) {
-	s := newFixture(t).open(chunk.Addr{})
-	s.must("CREATE TABLE t (id INT PRIMARY KEY, at DATETIME(6), other DATETIME, day DATE)",
+	s := tabletest.New(t).Open(chunk.Addr{})
+	s.Must("CREATE TABLE t (id INT PRIMARY KEY, at DATETIME(6), other DATETIME, day DATE)",
 		"INSERT INTO t (id, at) VALUES (1, '2024-12-31 23:59:59.9997')")
-	s.redefineAsBefore("t", func(d *layout.Definition) { d.SetType(1, types.Datetime) })
-	s.must("CREATE TABLE twin (at DATETIME, fine DATETIME(3), day DATE, n BIGINT)", "INSERT INTO twin SELECT at, at, at, at FROM t",
+	redefineAsBefore(s, "t", func(d *layout.Definition) { d.SetType(1, types.Datetime) })
+	s.Must("CREATE TABLE twin (at DATETIME, fine DATETIME(3), day DATE, n BIGINT)", "INSERT INTO twin SELECT at, at, at, at FROM t",
 		"UPDATE t SET other = at")
 	const shown = "2024-12-31 23:59:59"
 	for query, want := range map[string]string{
@@ -46,12 +47,12 @@ func TestANarrowedTimeIsCopiedAndComputedWithAsItIsShown(t *testing.T) {
 		"SELECT CONCAT(MAX(at)) FROM (SELECT at FROM t UNION SELECT fine FROM twin) u": shown + ".000",
 		"SELECT CONCAT(MAX(at)) FROM (SELECT at FROM t UNION SELECT NULL) u":           shown,
 	} {
-		assert.Equal(t, want, s.ask(query), query)
+		assert.Equal(t, want, s.Ask(query), query)
 	}
 	for _, same := range []string{
 		"at + INTERVAL 0 DAY", "CAST(at AS DATETIME)", "TIMESTAMP(at)", "COALESCE(at, day)", "COALESCE(at, other)", "IFNULL(at, other)",
 		"IF(id, at, other)", "CASE WHEN id THEN at END", "GREATEST(at, at)", "MAX(at)", "(SELECT at FROM t)", "NULLIF(at, day)",
 	} {
-		assert.Equal(t, shown, s.ask("SELECT CONCAT("+same+") FROM t"), same)
+		assert.Equal(t, shown, s.Ask("SELECT CONCAT("+same+") FROM t"), same)
 	}
 }

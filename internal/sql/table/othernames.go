@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -26,7 +27,7 @@ type Renamed struct {
 	own    tree.Tree
 	name   string
 	layout *layout.Layout
-	found  set[string]
+	found  set.Of[string]
 }
 
 // Names lists those that were found so far, in lower case.
@@ -47,7 +48,7 @@ func KnownAs(names []string) *Renamed {
 // Add takes names that another node has found. Like Names, it does nothing if r is nil.
 func (r *Renamed) Add(names []string) {
 	for i := 0; r != nil && i < len(names); i++ {
-		r.found.add(names[i])
+		r.found.Add(names[i])
 	}
 }
 
@@ -84,7 +85,7 @@ func (l *Likeness) Renamed(ctx context.Context, cache *Cache, chunks chunk.Gette
 		return nil, errors.New("the table has no AUTO_INCREMENT column")
 	}
 	source := tree.Source{Chunks: chunks, Cache: cache.nodes}
-	base, err := cache.root(ctx, source, l.Base)
+	base, err := cache.RootValue(ctx, source, l.Base)
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +100,12 @@ func (l *Likeness) Renamed(ctx context.Context, cache *Cache, chunks chunk.Gette
 // nextIn is above the values that the table has had under any other name in a root value.
 func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) (highest uint64, _ error) {
 	// tagged gives the table of an entry if it has the tag, and otherwise nil.
-	tagged := func(tables tree.Tree, name string, addr []byte) (*contents, error) {
+	tagged := func(tables tree.Tree, name string, addr []byte) (*Contents, error) {
 		if addr == nil {
 			return nil, nil
 		}
 		table, err := cache.table(ctx, tables.Source, name, chunk.Addr(addr))
-		if isBadDefinition(err) || err == nil && !sameCounted(table.layout, r.layout) {
+		if IsBadDefinition(err) || err == nil && !sameCounted(table.Layout, r.layout) {
 			return nil, nil
 		}
 		return table, err
@@ -135,12 +136,12 @@ func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) 
 		if err != nil {
 			return 0, err
 		}
-		sameColumns := slices.EqualFunc(there.layout.Columns, r.layout.Columns, func(a, b layout.Column) bool {
+		sameColumns := slices.EqualFunc(there.Layout.Columns, r.layout.Columns, func(a, b layout.Column) bool {
 			return a.Tag == b.Tag && a.Codec.Encoding == b.Codec.Encoding
 		})
 		if here == nil && namesake == nil || sameColumns {
-			r.found.add(strings.ToLower(name))
-			highest = max(highest, there.autoIncrement)
+			r.found.Add(strings.ToLower(name))
+			highest = max(highest, there.AutoIncrement)
 		}
 	}
 	return highest, nil

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"context"
@@ -18,8 +18,11 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
+	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 const nonJoiner = "\u200c"
@@ -44,45 +47,45 @@ func skippingOrder(index *layout.Index, a, b tuple.Tuple) int {
 
 // reordered stores the trees of t as a newer Dolt would have. It finds some entries there in our order, and adds the
 // others in many commits. So keeping none gives its order, and keeping half gives neither.
-func (f *fixture) reordered(addr chunk.Addr, keeps func(i int) bool) chunk.Addr {
-	s := f.open(addr)
-	table, err := s.table("t").writable(s.ctx)
+func reordered(f *tabletest.Fixture, addr chunk.Addr, keeps func(i int) bool) chunk.Addr {
+	s := f.Open(addr)
+	table, err := s.MustTable("t").Writable(s.Ctx)
 	require.NoError(f, err)
-	table = table.copy()
-	for position, stored := range table.maps {
-		index := table.index(position)
-		ours, err := stored.Tree(s.ctx, &s.storage, index)
+	table = table.Copy()
+	for position, stored := range table.Maps {
+		index := table.Index(position)
+		ours, err := stored.Tree(s.Ctx, &s.Storage, index)
 		require.NoError(f, err)
 		var added []tree.Entry
-		editor, count := s.storage.Source.Empty(ours.Layout).Edit(f.chunks), 0
-		for entry, err := range ours.All(s.ctx) {
+		editor, count := s.Storage.Source.Empty(ours.Layout).Edit(f.Chunks), 0
+		for entry, err := range ours.All(s.Ctx) {
 			require.NoError(f, err)
 			if count++; keeps(count) {
-				require.NoError(f, editor.Put(s.ctx, entry.Key, entry.Value))
+				require.NoError(f, editor.Put(s.Ctx, entry.Key, entry.Value))
 			} else {
 				added = append(added, entry)
 			}
 		}
-		theirs, err := editor.Finish(s.ctx)
+		theirs, err := editor.Finish(s.Ctx)
 		theirs.Layout = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) { return skippingOrder(index, a, b), nil }, nil)
 		slices.SortFunc(added, func(a, b tree.Entry) int { return skippingOrder(index, a.Key, b.Key) })
 		for batch := range slices.Chunk(added, max(len(added)/100, 1)) {
 			require.NoError(f, err)
-			editor = theirs.Edit(f.chunks)
+			editor = theirs.Edit(f.Chunks)
 			for _, entry := range batch {
-				require.NoError(f, editor.Put(s.ctx, entry.Key, entry.Value))
+				require.NoError(f, editor.Put(s.Ctx, entry.Key, entry.Value))
 			}
-			theirs, err = editor.Finish(s.ctx)
+			theirs, err = editor.Finish(s.Ctx)
 		}
 		require.NoError(f, err)
-		table.maps[position] = edits.FromRoot(theirs.Root)
+		table.Maps[position] = edits.FromRoot(theirs.Root)
 	}
-	s.set("t", table)
-	return s.flush()
+	s.Set("t", table)
+	return s.MustFlush()
 }
 
 // restart forgets all that is known about the stored trees.
-func (f *fixture) restart() { f.store.Cache = NewCache(1 << 20) }
+func restart(f *tabletest.Fixture) { f.Store.Cache = table.NewCache(1 << 20) }
 
 // persianNames are distinct under any collation. One in every few has a character without weight, or ends in a space.
 func persianNames(chance *rand.Rand, count, every int) (names []string) {
@@ -99,15 +102,15 @@ func persianNames(chance *rand.Rand, count, every int) (names []string) {
 	return names
 }
 
-func (f *fixture) withNames(columns, collation string, names []string) chunk.Addr {
-	s := f.open(f.commit(chunk.Addr{},
+func withNames(f *tabletest.Fixture, columns, collation string, names []string) chunk.Addr {
+	s := f.Open(f.Commit(chunk.Addr{},
 		"CREATE TABLE t (id INT NOT NULL, name VARCHAR(20) COLLATE "+collation+" NOT NULL, n INT, "+columns+")"))
-	s.insert("t", len(names), func(i int) sql.Row { return sql.Row{int32(i), names[i], int32(i % 7)} })
-	return s.flush()
+	s.Insert("t", len(names), func(i int) sql.Row { return sql.Row{int32(i), names[i], int32(i % 7)} })
+	return s.MustFlush()
 }
 
-func (f *fixture) changesBetween(from, to chunk.Addr) (changes []string) {
-	diff, err := DiffTable(f.Context(), f.store, from, to, "t", "t")
+func changesBetween(f *tabletest.Fixture, from, to chunk.Addr) (changes []string) {
+	diff, err := merge.DiffTable(f.Context(), f.Store, from, to, "t", "t")
 	require.NoError(f, err)
 	for row, err := range diff.Rows(sql.NewContext(f.Context()), tree.Progress{}) {
 		require.NoError(f, err)
@@ -134,15 +137,15 @@ func TestTreesInAnotherOrderAnswerAsOursDo(t *testing.T) {
 		for writer, keeps := range writers {
 			t.Run(writer+" "+c.keys, func(t *testing.T) {
 				t.Parallel()
-				f, chance := newFixture(t), rand.New(rand.NewPCG(uint64(seed), 0))
+				f, chance := tabletest.New(t), rand.New(rand.NewPCG(uint64(seed), 0))
 				names := persianNames(chance, 1500, c.every)
-				ours := f.withNames(c.keys, c.collation, names)
-				theirs := f.reordered(ours, keeps)
+				ours := withNames(f, c.keys, c.collation, names)
+				theirs := reordered(f, ours, keeps)
 				require.NotEqual(t, ours, theirs)
-				require.Empty(t, f.changesBetween(ours, theirs))
+				require.Empty(t, changesBetween(f, ours, theirs))
 				for round := range 6 {
 					odd := c.every/2 + c.every*chance.IntN(len(names)/c.every)
-					f.requireAlike(ours, theirs, names[odd], names[chance.IntN(len(names))], round)
+					requireAlike(f, ours, theirs, names[odd], names[chance.IntN(len(names))], round)
 				}
 			})
 		}
@@ -150,7 +153,7 @@ func TestTreesInAnotherOrderAnswerAsOursDo(t *testing.T) {
 }
 
 // requireAlike tries each kind of statement on a node that has just started, and so has checked nothing.
-func (f *fixture) requireAlike(ours, theirs chunk.Addr, odd, other string, round int) {
+func requireAlike(f *tabletest.Fixture, ours, theirs chunk.Addr, odd, other string, round int) {
 	plain := strings.ReplaceAll(odd, nonJoiner, "")
 	spelt := strings.NewReplacer("$odd", odd, "$plain", plain, "$other", other, "$stem", plain[:3]).Replace
 	for _, where := range []string{
@@ -159,9 +162,9 @@ func (f *fixture) requireAlike(ours, theirs chunk.Addr, odd, other string, round
 		"name IN (SELECT name FROM t WHERE id % 50 = 10)",
 	} {
 		query := spelt("SELECT id, name FROM t WHERE " + where + " ORDER BY name")
-		want := f.open(ours).ask(query)
-		f.restart()
-		require.Equal(f, want, f.open(theirs).ask(query), query)
+		want := f.Open(ours).Ask(query)
+		restart(f)
+		require.Equal(f, want, f.Open(theirs).Ask(query), query)
 	}
 	write := spelt([]string{
 		"INSERT INTO t SELECT -1, '$plain', n FROM t WHERE name = '$odd'", "DELETE FROM t WHERE name = '$odd'",
@@ -171,48 +174,48 @@ func (f *fixture) requireAlike(ours, theirs chunk.Addr, odd, other string, round
 	var merged [2]chunk.Addr
 	var outcomes [2][]string
 	for i, base := range []chunk.Addr{ours, theirs} {
-		f.restart()
-		s := f.open(base)
-		answer, _, _ := strings.Cut(s.ask(write), "[") // a duplicate may be named by either spelling
-		written, rival := s.flush(), f.commit(base, "DELETE FROM t WHERE id = 1499")
-		f.restart()
+		restart(f)
+		s := f.Open(base)
+		answer, _, _ := strings.Cut(s.Ask(write), "[") // a duplicate may be named by either spelling
+		written, rival := s.MustFlush(), f.Commit(base, "DELETE FROM t WHERE id = 1499")
+		restart(f)
 		var err error
-		merged[i], err = RowChanges(nil).Merge(s.ctx, f.store, MergeBranches, base, rival, written)
+		merged[i], err = merge.RowChanges(nil).Merge(s.Ctx, f.Store, merge.MergeBranches, base, rival, written)
 		require.NoError(f, err, write)
-		f.restart()
-		outcomes[i] = append(f.changesBetween(base, written), answer,
-			f.open(merged[i]).ask(spelt("SELECT * FROM t WHERE name IN ('$odd', '$other', '$plainy') ORDER BY id")))
+		restart(f)
+		outcomes[i] = append(changesBetween(f, base, written), answer,
+			f.Open(merged[i]).Ask(spelt("SELECT * FROM t WHERE name IN ('$odd', '$other', '$plainy') ORDER BY id")))
 	}
 	require.Equal(f, outcomes[0], outcomes[1], write)
-	require.Empty(f, f.changesBetween(merged[0], merged[1]), write)
+	require.Empty(f, changesBetween(f, merged[0], merged[1]), write)
 }
 
 func TestEachVersionOfATreeInAnotherOrderIsSortedFromTheLast(t *testing.T) {
-	f, chance := newFixture(t), rand.New(rand.NewPCG(1, 1))
+	f, chance := tabletest.New(t), rand.New(rand.NewPCG(1, 1))
 	names := persianNames(chance, 1500, 10)
-	versions := []chunk.Addr{f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names)}
+	versions := []chunk.Addr{withNames(f, "PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names)}
 	for _, write := range []string{
 		"DELETE FROM t WHERE id = 5", "UPDATE t SET n = 0 WHERE id < 100", "DELETE FROM t WHERE id > 40", "INSERT INTO t VALUES (0, 'm', 0)",
 	} {
-		versions = append(versions, f.commit(versions[len(versions)-1], write))
+		versions = append(versions, f.Commit(versions[len(versions)-1], write))
 	}
 	for _, ours := range append(versions, versions[0]) {
-		require.Empty(t, f.changesBetween(ours, f.reordered(ours, func(int) bool { return false })))
+		require.Empty(t, changesBetween(f, ours, reordered(f, ours, func(int) bool { return false })))
 	}
 }
 
 func TestReadersShareOneSortedCopy(t *testing.T) {
-	f := newFixture(t)
+	f := tabletest.New(t)
 	names := persianNames(rand.New(rand.NewPCG(1, 1)), 6000, 20)
-	theirs := f.reordered(f.withNames("PRIMARY KEY (name), KEY (n)", "utf8mb4_0900_ai_ci", names), func(int) bool { return false })
-	f.restart()
+	theirs := reordered(f, withNames(f, "PRIMARY KEY (name), KEY (n)", "utf8mb4_0900_ai_ci", names), func(int) bool { return false })
+	restart(f)
 	var reading sync.WaitGroup
 	for range 4 {
-		s := f.open(theirs)
+		s := f.Open(theirs)
 		reading.Go(func() {
-			assert.Equal(t, "6000,17997000", s.ask("SELECT COUNT(DISTINCT id), CAST(SUM(id) AS SIGNED) FROM t WHERE name > 'a'"))
+			assert.Equal(t, "6000,17997000", s.Ask("SELECT COUNT(DISTINCT id), CAST(SUM(id) AS SIGNED) FROM t WHERE name > 'a'"))
 			for i, name := range names[:50] {
-				assert.Equal(t, fmt.Sprint(i), s.ask("SELECT id FROM t WHERE name = '"+name+"'"))
+				assert.Equal(t, fmt.Sprint(i), s.Ask("SELECT id FROM t WHERE name = '"+name+"'"))
 			}
 		})
 	}
@@ -220,19 +223,19 @@ func TestReadersShareOneSortedCopy(t *testing.T) {
 }
 
 func TestKeysThatOnlyANewerDoltTellsApartAreRefusedByName(t *testing.T) {
-	f := newFixture(t)
-	s := f.open(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_bin", []string{"mi a", "mia0", "mi" + nonJoiner + "a"}))
-	table, err := s.table("t").writable(s.ctx)
+	f := tabletest.New(t)
+	s := f.Open(withNames(f, "PRIMARY KEY (name)", "utf8mb4_0900_bin", []string{"mi a", "mia0", "mi" + nonJoiner + "a"}))
+	table, err := s.MustTable("t").Writable(s.Ctx)
 	require.NoError(t, err)
-	definition, relabelled := table.layout.Definition(), table.copy()
+	definition, relabelled := table.Layout.Definition(), table.Copy()
 	definition.Columns[1].SQLType = "varchar(20) COLLATE utf8mb4_unicode_ci"
-	relabelled.layout, err = definition.Build()
+	relabelled.Layout, err = definition.Build()
 	require.NoError(t, err)
-	s.set("t", relabelled)
-	s = f.open(s.flush())
-	require.Equal(t, "0; 1; 2", s.ask("SELECT id FROM t ORDER BY id"))
+	s.Set("t", relabelled)
+	s = f.Open(s.MustFlush())
+	require.Equal(t, "0; 1; 2", s.Ask("SELECT id FROM t ORDER BY id"))
 	for _, statement := range []string{"SELECT id FROM t WHERE name = 'mia'", "INSERT INTO t VALUES (3, 'mia', 0)"} {
-		require.Regexp(t, `index PRIMARY \(name\).*invisible character`, s.ask(statement))
+		require.Regexp(t, `index PRIMARY \(name\).*invisible character`, s.Ask(statement))
 	}
 }
 
@@ -248,34 +251,34 @@ func (c *countedChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error
 
 func TestOnlyATreeUnderAUnicodeCollationIsReadWholeAndOnlyOnce(t *testing.T) {
 	for collation, isChecked := range map[string]bool{"utf8mb4_0900_ai_ci": true, "utf8mb4_general_ci": false, "utf8mb4_0900_bin": false} {
-		f := newFixture(t)
+		f := tabletest.New(t)
 		names := persianNames(rand.New(rand.NewPCG(1, 1)), 40_000, 1<<30)
-		base := f.unsealed(f.withNames("PRIMARY KEY (name), KEY (n)", collation, names))
-		counted := &countedChunks{ReadWriter: f.chunks}
-		f.store.Chunks, f.store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
-		f.restart() // with a cache that is smaller than the trees
+		base := unsealed(f, withNames(f, "PRIMARY KEY (name), KEY (n)", collation, names))
+		counted := &countedChunks{ReadWriter: f.Chunks}
+		f.Store.Chunks, f.Store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
+		restart(f) // with a cache that is smaller than the trees
 		if isChecked {
-			f.commit(base, "DELETE FROM t WHERE name = '"+names[8]+"'")
+			f.Commit(base, "DELETE FROM t WHERE name = '"+names[8]+"'")
 			counted.gets.Store(0)
 		}
-		s := f.open(base)
-		s.must("SELECT * FROM t WHERE name = '"+names[7]+"'", "SELECT * FROM t WHERE name LIKE 'kha12%'",
+		s := f.Open(base)
+		s.Must("SELECT * FROM t WHERE name = '"+names[7]+"'", "SELECT * FROM t WHERE name LIKE 'kha12%'",
 			"SELECT * FROM t LIMIT 1", "SELECT * FROM t WHERE n = 2 LIMIT 1", "DELETE FROM t WHERE name = '"+names[9]+"'")
-		require.Len(t, f.changesBetween(base, s.flush()), 1)
+		require.Len(t, changesBetween(f, base, s.MustFlush()), 1)
 		require.Less(t, counted.gets.Load(), int64(60), "of about 500 nodes, under %s", collation)
 	}
 }
 
 func TestTheFirstSearchAfterAStartReadsLittleOfATreeThatWasChecked(t *testing.T) {
-	f := newFixture(t)
+	f := tabletest.New(t)
 	names := persianNames(rand.New(rand.NewPCG(1, 1)), 20_000, 1<<30)
-	base := f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names)
-	counted := &countedChunks{ReadWriter: f.chunks}
-	f.store.Chunks = counted
+	base := withNames(f, "PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names)
+	counted := &countedChunks{ReadWriter: f.Chunks}
+	f.Store.Chunks = counted
 	for range 2 {
-		f.restart()
+		restart(f)
 		counted.gets.Store(0)
-		require.Equal(t, "7", f.open(base).ask("SELECT id FROM t WHERE name = '"+names[7]+"'"))
+		require.Equal(t, "7", f.Open(base).Ask("SELECT id FROM t WHERE name = '"+names[7]+"'"))
 	}
 	require.Less(t, counted.gets.Load(), int64(30), "the tree is read again")
 }
@@ -299,31 +302,33 @@ func TestEveryCollationWithOddKeysHasItsOwnOrderOfTexts(t *testing.T) {
 func BenchmarkKeysUnderAUnicodeCollation(b *testing.B) {
 	const count = 500_000
 	for _, keys := range []string{"ordinary", "odd", "newer"} {
-		f, every := newFixture(b), 100
+		f, every := tabletest.New(b), 100
 		if keys == "ordinary" {
 			every = 2 * count
 		}
 		names := persianNames(rand.New(rand.NewPCG(1, 1)), count, every)
-		head := f.unsealed(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1]))
+		head := unsealed(f, withNames(f, "PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1]))
 		if keys == "newer" {
-			head = f.reordered(head, func(int) bool { return false })
+			head = reordered(f, head, func(int) bool { return false })
 		}
-		lookUp := func(s *session, i int) { s.must("SELECT id FROM t WHERE name = '" + names[i*7919%count] + "'") }
+		lookUp := func(s *tabletest.Session, i int) {
+			s.Must("SELECT id FROM t WHERE name = '" + names[i*7919%count] + "'")
+		}
 		b.Run(keys+"/first", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				f.store.Cache = NewCache(256 << 20)
-				lookUp(f.open(head), i)
+				f.Store.Cache = table.NewCache(256 << 20)
+				lookUp(f.Open(head), i)
 			}
 		})
 		b.Run(keys+"/warm", func(b *testing.B) {
-			for s, i := f.open(head), 0; b.Loop(); i++ {
+			for s, i := f.Open(head), 0; b.Loop(); i++ {
 				lookUp(s, i)
 			}
 		})
 		b.Run(keys+"/write", func(b *testing.B) {
-			for s, i := f.open(head), 0; b.Loop(); i++ {
-				s.must(fmt.Sprintf("UPDATE t SET n = %d WHERE name = '%s'", -i, names[i*7919%count]))
-				s.flush()
+			for s, i := f.Open(head), 0; b.Loop(); i++ {
+				s.Must(fmt.Sprintf("UPDATE t SET n = %d WHERE name = '%s'", -i, names[i*7919%count]))
+				s.MustFlush()
 			}
 		})
 	}
@@ -331,37 +336,37 @@ func BenchmarkKeysUnderAUnicodeCollation(b *testing.B) {
 
 // An odd key in an inner node sends ordinary keys astray, and may then leave their path.
 func TestKeysThatAnUpgradedDoltMisplacedAreFound(t *testing.T) {
-	f, names := newFixture(t), persianNames(rand.New(rand.NewPCG(1, 7)), 9000, 1400)
-	theirs := f.reordered(f.withNames("PRIMARY KEY (name)", "utf8mb4_unicode_ci", names), func(i int) bool { return i%2 == 0 })
+	f, names := tabletest.New(t), persianNames(rand.New(rand.NewPCG(1, 7)), 9000, 1400)
+	theirs := reordered(f, withNames(f, "PRIMARY KEY (name)", "utf8mb4_unicode_ci", names), func(i int) bool { return i%2 == 0 })
 	for i, name := range names {
-		require.Equal(t, fmt.Sprint(i), f.open(theirs).ask("SELECT id FROM t WHERE name = '"+name+"'"), name)
+		require.Equal(t, fmt.Sprint(i), f.Open(theirs).Ask("SELECT id FROM t WHERE name = '"+name+"'"), name)
 	}
 }
 
 // rearranged stores a tree of t with the entries that change makes of its own, in that order.
-func (f *fixture) rearranged(addr chunk.Addr, position int, change func([]tree.Entry) []tree.Entry) chunk.Addr {
-	s := f.open(addr)
-	table, err := s.table("t").writable(s.ctx)
+func rearranged(f *tabletest.Fixture, addr chunk.Addr, position int, change func([]tree.Entry) []tree.Entry) chunk.Addr {
+	s := f.Open(addr)
+	table, err := s.MustTable("t").Writable(s.Ctx)
 	require.NoError(f, err)
-	table = table.copy()
-	ours, err := table.maps[position].Tree(s.ctx, &s.storage, table.index(position))
+	table = table.Copy()
+	ours, err := table.Maps[position].Tree(s.Ctx, &s.Storage, table.Index(position))
 	require.NoError(f, err)
 	var entries []tree.Entry
-	for entry, err := range ours.All(s.ctx) {
+	for entry, err := range ours.All(s.Ctx) {
 		require.NoError(f, err)
 		entries = append(entries, entry)
 	}
 	asGiven := tree.Tuples(func(context.Context, []byte, []byte) (int, error) { return -1, nil }, nil)
-	editor := s.storage.Source.Empty(asGiven).Edit(f.chunks)
+	editor := s.Storage.Source.Empty(asGiven).Edit(f.Chunks)
 	for _, entry := range change(entries) {
-		require.NoError(f, editor.Put(s.ctx, entry.Key, entry.Value))
+		require.NoError(f, editor.Put(s.Ctx, entry.Key, entry.Value))
 	}
-	theirs, err := editor.Finish(s.ctx)
+	theirs, err := editor.Finish(s.Ctx)
 	require.NoError(f, err)
-	table.maps[position] = edits.FromRoot(theirs.Root)
-	s.set("t", table)
-	defer f.restart()
-	return f.unsealed(s.flush())
+	table.Maps[position] = edits.FromRoot(theirs.Root)
+	s.Set("t", table)
+	defer restart(f)
+	return unsealed(f, s.MustFlush())
 }
 
 // numberedNames rise with their ids.
@@ -374,63 +379,63 @@ func numberedNames(count int) (names []string) {
 
 func TestAStrayIsFoundInATreeWithoutAnOddKey(t *testing.T) {
 	for position, keys := range []string{"PRIMARY KEY (name)", "PRIMARY KEY (id), UNIQUE (name)"} {
-		f := newFixture(t)
-		ours := f.withNames(keys, "utf8mb4_0900_ai_ci", numberedNames(1500))
-		theirs := f.rearranged(ours, position, func(e []tree.Entry) []tree.Entry {
+		f := tabletest.New(t)
+		ours := withNames(f, keys, "utf8mb4_0900_ai_ci", numberedNames(1500))
+		theirs := rearranged(f, ours, position, func(e []tree.Entry) []tree.Entry {
 			return slices.Concat(e[:7], e[8:900], e[7:8], e[900:])
 		})
 		for round := range 6 {
-			f.requireAlike(ours, theirs, "n0007", "n0007", round)
+			requireAlike(f, ours, theirs, "n0007", "n0007", round)
 		}
 	}
 }
 
 // A Dolt that misses a key stores it again, or leaves it when its row goes.
 func TestWhatDoltWroteAfterMissingAKeyGivesNoWrongAnswer(t *testing.T) {
-	f, names := newFixture(t), numberedNames(1500)
+	f, names := tabletest.New(t), numberedNames(1500)
 	const lookUp = "SELECT id FROM t WHERE name = 'n0007'"
 	again := func(e []tree.Entry) []tree.Entry { return slices.Concat(e[:900], e[7:8], e[900:]) }
-	s := f.open(f.rearranged(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names), 0, again))
-	require.Regexp(t, `index PRIMARY \(name\).*has a key twice`, s.ask(lookUp))
-	require.Equal(t, "7; 7", s.ask("SELECT id FROM t WHERE id = 7"))
+	s := f.Open(rearranged(f, withNames(f, "PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names), 0, again))
+	require.Regexp(t, `index PRIMARY \(name\).*has a key twice`, s.Ask(lookUp))
+	require.Equal(t, "7; 7", s.Ask("SELECT id FROM t WHERE id = 7"))
 
-	indexed := f.withNames("PRIMARY KEY (id), KEY byname (name)", "utf8mb4_0900_ai_ci", names)
-	s = f.open(f.rearranged(indexed, 0, func(e []tree.Entry) []tree.Entry { return slices.Delete(e, 7, 8) }))
+	indexed := withNames(f, "PRIMARY KEY (id), KEY byname (name)", "utf8mb4_0900_ai_ci", names)
+	s = f.Open(rearranged(f, indexed, 0, func(e []tree.Entry) []tree.Entry { return slices.Delete(e, 7, 8) }))
 	for _, statement := range []string{lookUp, "SELECT COUNT(*) FROM t WHERE name < 'n001'"} {
-		require.Regexp(t, `index byname \(name.*1500 entries for 1499 rows`, s.ask(statement))
+		require.Regexp(t, `index byname \(name.*1500 entries for 1499 rows`, s.Ask(statement))
 	}
-	s.must("ALTER TABLE t DROP INDEX byname", "ALTER TABLE t ADD INDEX byname (name)")
-	require.Empty(t, s.ask(lookUp))
+	s.Must("ALTER TABLE t DROP INDEX byname", "ALTER TABLE t ADD INDEX byname (name)")
+	require.Empty(t, s.Ask(lookUp))
 
-	s = f.open(f.commit(indexed, "INSERT INTO t VALUES (2000, 'n0007', 0)"))
-	table, err := s.table("t").writable(s.ctx)
+	s = f.Open(f.Commit(indexed, "INSERT INTO t VALUES (2000, 'n0007', 0)"))
+	table, err := s.MustTable("t").Writable(s.Ctx)
 	require.NoError(t, err)
-	definition, relabelled := table.layout.Definition(), table.copy()
+	definition, relabelled := table.Layout.Definition(), table.Copy()
 	definition.Indexes[0].Unique = true
-	relabelled.layout, err = definition.Build()
+	relabelled.Layout, err = definition.Build()
 	require.NoError(t, err)
-	s.set("t", relabelled)
-	s = f.open(s.flush())
-	require.Equal(t, "7; 2000", s.ask(lookUp), "the twins that Dolt let into a unique key")
-	require.Equal(t, "7; 2000", s.ask("SELECT b.id FROM t a JOIN t b ON a.name = b.name WHERE a.id = 7"))
-	s.must("DELETE FROM t WHERE name = 'n0007'")
-	require.Empty(t, s.ask("SELECT id FROM t WHERE id IN (7, 2000)"))
+	s.Set("t", relabelled)
+	s = f.Open(s.MustFlush())
+	require.Equal(t, "7; 2000", s.Ask(lookUp), "the twins that Dolt let into a unique key")
+	require.Equal(t, "7; 2000", s.Ask("SELECT b.id FROM t a JOIN t b ON a.name = b.name WHERE a.id = 7"))
+	s.Must("DELETE FROM t WHERE name = 'n0007'")
+	require.Empty(t, s.Ask("SELECT id FROM t WHERE id IN (7, 2000)"))
 }
 
 // Dolt adds a virtual column without computing it for the rows that are there.
 func TestAnIndexIsAuditedWithoutTheFormulasOfOtherColumns(t *testing.T) {
-	f := newFixture(t)
-	s := f.open(f.commit(chunk.Addr{},
+	f := tabletest.New(t)
+	s := f.Open(f.Commit(chunk.Addr{},
 		"CREATE TABLE t (name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY, n BIGINT, next BIGINT AS (n + 1), other BIGINT AS (n), KEY (next))",
 		"INSERT INTO t (name, n) VALUES ('a', 1), ('b', 9000000000)"))
-	table, err := s.table("t").writable(s.ctx)
+	table, err := s.MustTable("t").Writable(s.Ctx)
 	require.NoError(t, err)
-	definition, relabelled := table.layout.Definition(), table.copy()
+	definition, relabelled := table.Layout.Definition(), table.Copy()
 	definition.Columns[3].Default = "(n * n)"
-	relabelled.layout, err = definition.Build()
+	relabelled.Layout, err = definition.Build()
 	require.NoError(t, err)
-	s.set("t", relabelled)
-	root := s.flush()
-	f.restart()
-	require.Equal(t, "a", f.open(root).ask("SELECT name FROM t WHERE next = 2"))
+	s.Set("t", relabelled)
+	root := s.MustFlush()
+	restart(f)
+	require.Equal(t, "a", f.Open(root).Ask("SELECT name FROM t WHERE next = 2"))
 }

@@ -26,15 +26,15 @@ func (p *partialRead) noteReader(rows *Rows) {
 
 // protectRows is protectRead for rows that are about to start.
 func (r *Root) protectRows(table string, l *layout.Layout, index *layout.Index, rows *Rows) {
-	p := &r.protection
+	p := &r.Protection
 	rows.partial = nil
-	if r.readMode() != WritersReads || r.standsInFor != nil || isSystemTable(table) || !spansSortKeys(index) ||
-		len(p.partial) == maxPartialReads || len(rows.spans) != 1 || rows.spans[0].spelt > 0 ||
-		rows.spans[0].onlyKey(len(index.Declared)) != nil {
-		r.protectRead(table, l, index, rows.spans)
+	if r.ReadMode() != WritersReads || r.standsInFor != nil || IsSystemTable(table) || !SpansSortKeys(index) ||
+		len(p.partial) == maxPartialReads || len(rows.Spans) != 1 || rows.Spans[0].spelt > 0 ||
+		rows.Spans[0].OnlyKey(len(index.Declared)) != nil {
+		r.protectRead(table, l, index, rows.Spans)
 		return
 	}
-	rows.partial = &partialRead{table: table, index: index, whole: rows.spans[0].keys()}
+	rows.partial = &partialRead{table: table, index: index, whole: rows.Spans[0].keys()}
 	p.partial = append(p.partial, rows.partial)
 }
 

@@ -34,7 +34,7 @@ const (
 // pieces is the rest of a span: its entries from next to end.
 type pieces struct {
 	read      *Rows
-	span      span
+	span      Span
 	tree      tree.Tree
 	next, end uint64
 	// size is how many pieces the next round has. round is those of the last that are not used up.
@@ -58,12 +58,12 @@ func (r *Rows) findsRows() bool { return r.position > 0 && !r.covering }
 // isLong reports whether to read the rest of the present span in pieces.
 func (r *Rows) isLong() bool {
 	return r.cursor != nil && (r.seen >= longAfterEntries || r.seen >= pieceLookups && r.findsRows()) &&
-		!r.reverse && !r.table.layout.Keyless && r.spans[0].box == nil && r.spans[0].recheck == nil
+		!r.reverse && !r.table.Layout.Keyless && r.Spans[0].box == nil && r.Spans[0].recheck == nil
 }
 
 // cut takes the rest of the present span away from r.
 func (r *Rows) cut(ctx *sql.Context) (_ *pieces, err error) {
-	p := &pieces{read: r, span: r.spans[0], next: r.cursor.Ordinal() + 1, size: firstRound}
+	p := &pieces{read: r, span: r.Spans[0], next: r.cursor.Ordinal() + 1, size: firstRound}
 	if r.findsRows() {
 		p.size = firstLookupRound
 	}
@@ -153,13 +153,13 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 		return err
 	}
 	cursor.Unaided()
-	var kept keeper
+	var kept Keeper
 	for size := 0; err == nil && size < pieceBytes; err = cursor.Next(ctx) {
 		if key := cursor.Key(); p.span.admits(key) {
 			if err = r.moveTo(ctx, key, cursor.Value()); err != nil {
 				return err
 			}
-			if r.filter.Passes(r) && !r.takesShortcut() {
+			if r.Filter.Passes(r) && !r.takesShortcut() {
 				if !due && r.hasBlob() {
 					return nil
 				}
@@ -179,8 +179,8 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 
 // moveTo is rowOf, but spares a scan the copies of its row.
 func (r *Rows) moveTo(ctx *sql.Context, key, value tuple.Tuple) (err error) {
-	if r.row.Key, r.row.Value = key, value; r.position > 0 {
-		r.row, err = r.rowOf(ctx, r.row)
+	if r.Stored.Key, r.Stored.Value = key, value; r.position > 0 {
+		r.Stored, err = r.rowOf(ctx, r.Stored)
 	} else if err = key.Check(); err == nil {
 		err = value.Check()
 	}
@@ -217,15 +217,16 @@ func (r *Rows) hasBlob() bool {
 	return false
 }
 
-// keeper copies fields out of scratch memory, into blocks of rising size.
-type keeper struct{ block []byte }
+// Keeper copies fields out of scratch memory, into blocks of rising size.
+type Keeper struct{ Block []byte }
 
-func (k *keeper) keep(field []byte) []byte {
+// Keep gives a copy that stays valid.
+func (k *Keeper) Keep(field []byte) []byte {
 	const firstBlock, maxBlock = 256, 8 << 10
-	if len(field) > cap(k.block)-len(k.block) {
-		k.block = make([]byte, 0, max(len(field), min(max(2*cap(k.block), firstBlock), maxBlock)))
+	if len(field) > cap(k.Block)-len(k.Block) {
+		k.Block = make([]byte, 0, max(len(field), min(max(2*cap(k.Block), firstBlock), maxBlock)))
 	}
-	start := len(k.block)
-	k.block = append(k.block, field...)
-	return k.block[start:len(k.block):len(k.block)]
+	start := len(k.Block)
+	k.Block = append(k.Block, field...)
+	return k.Block[start:len(k.Block):len(k.Block)]
 }

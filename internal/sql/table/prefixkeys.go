@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -26,6 +27,11 @@ func cutsText(field layout.KeyField) bool {
 	return field.Prefix > 0 && types.IsTextOnly(field.Codec.Type)
 }
 
+// cutsSpellings reports whether equal texts may spend different numbers of bytes on those.
+func cutsSpellings(field layout.KeyField) bool {
+	return cutsText(field) && !field.Codec.Type.Equals(scalar.ComparingExactly(field.Codec.Type))
+}
+
 // extent says how much of a text counts.
 type extent bool
 
@@ -36,11 +42,11 @@ const (
 )
 
 // textOf gives the characters of a row that a field is cut from, in their plain spelling.
-func (c *coder) textOf(ctx *sql.Context, field layout.KeyField, row layout.Row, by extent) ([]byte, error) {
-	column := &c.layout.Columns[field.Column]
+func textOf(ctx *sql.Context, c *coding.Coder, field layout.KeyField, row layout.Row, by extent) ([]byte, error) {
+	column := &c.Layout.Columns[field.Column]
 	var content []byte
 	if column.Virtual {
-		values, err := c.decodeForKeys(ctx, row, nil)
+		values, err := c.DecodeForKeys(ctx, row, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -48,7 +54,7 @@ func (c *coder) textOf(ctx *sql.Context, field layout.KeyField, row layout.Row, 
 		content = []byte(text)
 	} else {
 		var err error
-		if content, err = column.Codec.Content(ctx, c.blobs, row.At(column.Place)); err != nil {
+		if content, err = column.Codec.Content(ctx, c.Blobs, row.At(column.Place)); err != nil {
 			return nil, err
 		}
 	}
@@ -71,16 +77,16 @@ func firstCharacters(text []byte, count int) []byte {
 }
 
 // haveSameTexts tells duplicates from rows that only have the same entry.
-func (c *coder) haveSameTexts(ctx *sql.Context, index *layout.Index, a, b layout.Row, by extent) (bool, error) {
+func haveSameTexts(ctx *sql.Context, c *coding.Coder, index *layout.Index, a, b layout.Row, by extent) (bool, error) {
 	for i, field := range index.Fields[:len(index.Declared)] {
 		if !cutsText(field) {
 			continue
 		}
-		left, err := c.textOf(ctx, field, a, by)
+		left, err := textOf(ctx, c, field, a, by)
 		if err != nil {
 			return false, err
 		}
-		right, err := c.textOf(ctx, field, b, by)
+		right, err := textOf(ctx, c, field, b, by)
 		if err != nil {
 			return false, err
 		}
@@ -99,7 +105,7 @@ func errSameEntry(table string, index *layout.Index) error {
 }
 
 // duplicateByPrefix is duplicateOf for an index with a prefix.
-func (w *writer) duplicateByPrefix(ctx *sql.Context, ix *indexWriter, row, leaving layout.Row) (layout.Row, error) {
+func (w *Writer) duplicateByPrefix(ctx *sql.Context, ix *IndexWriter, row, leaving layout.Row) (layout.Row, error) {
 	others, err := w.otherCuts(ctx, ix, row, prefixOnly)
 	if err != nil {
 		return layout.Row{}, err
@@ -108,26 +114,26 @@ func (w *writer) duplicateByPrefix(ctx *sql.Context, ix *indexWriter, row, leavi
 	if rival.Exists() || err != nil {
 		return rival, err
 	} else if isTaken {
-		return layout.Row{}, errSameEntry(w.name, ix.index)
+		return layout.Row{}, errSameEntry(w.Name, ix.Index)
 	}
-	if !edits.MayHaveTwins(ix.index) || ix.takesTwins {
+	if !edits.MayHaveTwins(ix.Index) || ix.takesTwins {
 		return layout.Row{}, nil
 	}
-	if ix.mayBeCut(ix.after) {
+	if ix.mayBeCut(ix.After) {
 		if others, err = w.otherCuts(ctx, ix, row, wholeText); err != nil {
 			return layout.Row{}, err
 		}
 	}
 	if rival, _, err = w.equalAmong(ctx, ix, others, row, leaving, wholeText); rival.Exists() && err == nil {
 		err = hook.Unsupported("unique key %s of %s has an equal text, whose spelling gives it another prefix; "+
-			"spell them alike, or index the whole column", ix.index.Name, w.name)
+			"spell them alike, or index the whole column", ix.Index.Name, w.Name)
 	}
 	return layout.Row{}, err
 }
 
 // mayBeCut reports whether a text fills its field of an entry.
-func (ix *indexWriter) mayBeCut(entry tuple.Tuple) bool {
-	for i, field := range ix.index.Fields {
+func (ix *IndexWriter) mayBeCut(entry tuple.Tuple) bool {
+	for i, field := range ix.Index.Fields {
 		if cutsText(field) && len(entry.Field(i)) > field.Prefix {
 			return true
 		}
@@ -137,17 +143,17 @@ func (ix *indexWriter) mayBeCut(entry tuple.Tuple) bool {
 
 // equalAmong finds another row with equal texts, at the row's own entry or some others. It also reports whether a row with
 // other texts has its entry.
-func (w *writer) equalAmong(
-	ctx *sql.Context, ix *indexWriter, others []tuple.Tuple, row, leaving layout.Row, by extent,
+func (w *Writer) equalAmong(
+	ctx *sql.Context, ix *IndexWriter, others []tuple.Tuple, row, leaving layout.Row, by extent,
 ) (_ layout.Row, isTaken bool, _ error) {
-	for i, candidate := range append([]tuple.Tuple{ix.after}, others...) {
+	for i, candidate := range append([]tuple.Tuple{ix.After}, others...) {
 		rival, err := w.holderOf(ctx, ix, candidate)
 		if err != nil {
 			return layout.Row{}, false, err
 		} else if !rival.Exists() || bytes.Equal(rival.Key, leaving.Key) {
 			continue
 		}
-		if same, err := w.coder.haveSameTexts(ctx, ix.index, row, rival, by); same || err != nil {
+		if same, err := haveSameTexts(ctx, w.Coder, ix.Index, row, rival, by); same || err != nil {
 			return rival, false, err
 		}
 		isTaken = isTaken || i == 0
@@ -158,14 +164,14 @@ func (w *writer) equalAmong(
 // otherCuts lists the entries that a duplicate of a row may have in place of the row's own. An equal text may spend
 // more or fewer bytes on a character, and so be cut after any number of them, or inside the next. It goes field by
 // field and follows only the cuts that the index has, since all their combinations would be millions.
-func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row, by extent) ([]tuple.Tuple, error) {
-	entries := []tuple.Tuple{ix.after}
-	identity := ix.index.Order[:len(ix.index.Declared)]
-	for i, field := range ix.index.Fields[:len(identity)] {
-		if !cutsText(field) || field.Codec.Type.Equals(scalar.ComparingExactly(field.Codec.Type)) {
+func (w *Writer) otherCuts(ctx *sql.Context, ix *IndexWriter, row layout.Row, by extent) ([]tuple.Tuple, error) {
+	entries := []tuple.Tuple{ix.After}
+	identity := ix.Index.Order[:len(ix.Index.Declared)]
+	for i, field := range ix.Index.Fields[:len(identity)] {
+		if !cutsSpellings(field) {
 			continue
 		}
-		text, err := w.coder.textOf(ctx, field, row, by)
+		text, err := textOf(ctx, w.Coder, field, row, by)
 		if err != nil {
 			return nil, err
 		}
@@ -203,12 +209,12 @@ func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row, by
 
 // cutsInUse returns start with each cut of any spelling of a text in one field, for which some entry may have the fields up
 // to that one.
-func (ix *indexWriter) cutsInUse(
+func (ix *IndexWriter) cutsInUse(
 	ctx *sql.Context, start tuple.Tuple, position int, text []byte,
 ) (found []tuple.Tuple, err error) {
 	const brokenCharacter = "\xf0\x90\x80" // stands in for any
-	size, order := ix.index.Fields[position].Prefix, ix.index.Order[position]
-	fields := make([][]byte, len(ix.index.Declared))
+	size, order := ix.Index.Fields[position].Prefix, ix.Index.Order[position]
+	fields := make([][]byte, len(ix.Index.Declared))
 	for i := range fields {
 		fields[i] = start.Field(i)
 	}
@@ -229,7 +235,7 @@ func (ix *indexWriter) cutsInUse(
 	// needs a seek of its own.
 	var next []byte
 	isAtEnd := false
-	collation := scalar.TextCollation(ix.index.Fields[position].Codec.Type)
+	collation := scalar.TextCollation(ix.Index.Fields[position].Codec.Type)
 	textorder.Of(collation).Starts(string(text), func(characters string, isWhole bool) bool {
 		count := utf8.RuneCountInString(characters)
 		fills := func(broken int) bool { return count+broken <= size && count*utf8.UTFMax+broken >= size }
@@ -264,24 +270,24 @@ func (ix *indexWriter) cutsInUse(
 }
 
 // checkPrefixes looks for the duplicates in some new unique indexes that their entries do not show.
-func (t *Table) checkPrefixes(ctx *sql.Context, table *contents, indexes []int) error {
+func (t *Table) checkPrefixes(ctx *sql.Context, table *Contents, indexes []int) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	w := t.root.newWriter(t.name, table)
-	defer w.abandon()
-	return t.root.eachRow(ctx, table, func(row layout.Row) (err error) {
+	w := t.Root.NewWriter(t.name, table)
+	defer w.Abandon()
+	return t.Root.EachRow(ctx, table, func(row layout.Row) (err error) {
 		for _, position := range indexes {
-			ix := w.indexes[position]
-			if ix.after, err = w.coder.IndexKey(ctx, ix.index, row, ix.after); err != nil {
+			ix := w.Indexes[position]
+			if ix.After, err = w.Coder.IndexKey(ctx, ix.Index, row, ix.After); err != nil {
 				return err
-			} else if ix.index.HasNull(ix.after) {
+			} else if ix.Index.HasNull(ix.After) {
 				continue
 			}
 			if rival, err := w.duplicateOf(ctx, ix, row, row); err != nil {
 				return err
 			} else if rival.Exists() {
-				return w.duplicate(ctx, ix.index, rival)
+				return w.Duplicate(ctx, ix.Index, rival)
 			}
 		}
 		return nil

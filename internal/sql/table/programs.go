@@ -66,12 +66,12 @@ func (r *Root) Procedures(ctx *sql.Context) ([]Routine, error) {
 func (r *Root) Functions(ctx *sql.Context) ([]Routine, error) { return r.routines(ctx, functionTable) }
 
 func (r *Root) routines(ctx *sql.Context, tableName string) (routines []Routine, _ error) {
-	table, err := r.get(ctx, tableName)
+	table, err := r.Get(ctx, tableName)
 	if table == nil {
 		return nil, err
 	}
-	l := table.layout
-	rows, err := (&Table{root: r, name: tableName, layout: l}).Select(ctx, Query{Columns: allColumns(l)})
+	l := table.Layout
+	rows, err := (&Table{Root: r, name: tableName, layout: l}).Select(ctx, Query{Columns: AllColumns(l)})
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,8 @@ package table
 
 import (
 	"bytes"
-	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -63,7 +64,8 @@ func (k rowKey) picks(table string, l *layout.Layout, row layout.Row) bool {
 	return true
 }
 
-func (p *protection) readRow(table string, index *layout.Index, key tuple.Tuple) {
+// ReadRow notes the read of one key.
+func (p *protection) ReadRow(table string, index *layout.Index, key tuple.Tuple) {
 	p.keepLastRead()
 	p.lastRead = rowKey{table, index, append(p.lastRead.key[:0], key...)}
 }
@@ -89,15 +91,15 @@ func (p *protection) lockRow(table string, primary *layout.Index, key tuple.Tupl
 
 // Footprint returns what has been gathered so far. It is valid until the Root is used again.
 func (r *Root) Footprint() Footprint {
-	r.protection.keepLastRead()
-	r.protection.keepPartialReads()
-	r.protection.replaceAll(KeyRanges.tidied)
-	return r.protection.ranges
+	r.Protection.keepLastRead()
+	r.Protection.keepPartialReads()
+	r.Protection.replaceAll(KeyRanges.tidied)
+	return r.Protection.ranges
 }
 
 // ProtectsByIndex reports whether the footprint has a range of a secondary index.
 func (r *Root) ProtectsByIndex() bool {
-	for _, indexes := range r.protection.ranges {
+	for _, indexes := range r.Protection.ranges {
 		if _, byKey := indexes[layout.PrimaryName]; !byKey || len(indexes) > 1 {
 			return true
 		}
@@ -106,14 +108,14 @@ func (r *Root) ProtectsByIndex() bool {
 }
 
 // HoldsLocks reports whether the footprint must be checked even if nothing has changed.
-func (r *Root) HoldsLocks() bool { return r.protection.locked || r.protection.undone }
+func (r *Root) HoldsLocks() bool { return r.Protection.locked || r.Protection.undone }
 
 // Guards reports whether a lock has been taken that protects all later reads.
-func (r *Root) Guards() bool { return r.protection.locked }
+func (r *Root) Guards() bool { return r.Protection.locked }
 
 // ProtectUndoable puts the rows that a rollback to a savepoint may undo into the footprint.
 func (r *Root) ProtectUndoable() {
-	p := &r.protection
+	p := &r.Protection
 	for table, indexes := range p.undoable.ranges {
 		for index, ranges := range indexes {
 			for _, keys := range ranges {
@@ -131,40 +133,41 @@ func (r *Root) StandInFor(branch *Root) { r.standsInFor = branch }
 
 // LockTable puts every row that a table has or may get into the footprint. The name must be spelled as it is stored.
 func (r *Root) LockTable(name string) {
-	r.protection.locked = true
-	r.protection.marks.noteLock(name, nil, nil)
-	r.protection.addTable(name)
+	r.Protection.locked = true
+	r.Protection.marks.noteLock(name, nil, nil)
+	r.Protection.addTable(name)
 }
 
 // Succeed takes over the footprint of the Root that this one replaces in a transaction.
-func (r *Root) Succeed(old *Root) { r.protection, r.writtenBefore = old.protection, old.WrittenBytes() }
+func (r *Root) Succeed(old *Root) { r.Protection, r.writtenBefore = old.Protection, old.WrittenBytes() }
 
-func (r *Root) readMode() ReadMode {
-	asked := r.store.ReadMode
+// ReadMode is the mode in force, which locks and writes may have raised above the Store's.
+func (r *Root) ReadMode() ReadMode {
+	asked := r.Store.ReadMode
 	switch {
 	case r.standsInFor != nil:
-		return r.standsInFor.readMode()
-	case r.protection.locked:
+		return r.standsInFor.ReadMode()
+	case r.Protection.locked:
 		return LockingReads
 	case asked != nil && *asked != SnapshotReads:
 		return *asked
-	case len(r.protection.marks.written) > 0:
+	case len(r.Protection.marks.written) > 0:
 		return exposedReads
 	}
 	return SnapshotReads
 }
 
 // protectRead notes the spans of a read that is about to start, whether or not it will reach their ends.
-func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, spans []span) {
+func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, spans []Span) {
 	if branch := r.standsInFor; branch != nil {
-		if branch.readMode() >= SerializableReads {
+		if branch.ReadMode() >= SerializableReads {
 			branch.protectRead(table, l, index, spans)
 		}
 		return
 	}
-	mode, p := r.readMode(), &r.protection
+	mode, p := r.ReadMode(), &r.Protection
 	// Every statement looks for views. One that redefines a view read no rows, and so can count as the later of the two.
-	if mode == SnapshotReads || mode <= WritersReads && (table == fragmentTable || table == procedureTable) {
+	if mode == SnapshotReads || mode <= WritersReads && (table == FragmentTable || table == procedureTable) {
 		return
 	}
 	if mode == exposedReads {
@@ -172,18 +175,18 @@ func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, 
 		return
 	}
 	p.locked = mode == LockingReads
-	if asked := r.store.ReadMode; asked != nil && *asked == LockingReads && table != fragmentTable {
+	if asked := r.Store.ReadMode; asked != nil && *asked == LockingReads && table != FragmentTable {
 		for i := range spans {
 			var key tuple.Tuple
-			if index.Primary && spansSortKeys(index) {
-				key = spans[i].onlyKey(len(index.Declared))
+			if index.Primary && SpansSortKeys(index) {
+				key = spans[i].OnlyKey(len(index.Declared))
 			}
 			p.marks.noteLock(table, index, key)
 		}
 	}
-	if mode == WritersReads && spansSortKeys(index) && (index.Primary || index.Unique && !l.HasVirtual) && len(spans) == 1 {
-		if key := spans[0].onlyKey(len(index.Declared)); key != nil {
-			p.readRow(table, index, key)
+	if mode == WritersReads && SpansSortKeys(index) && (index.Primary || index.Unique && !l.HasVirtual) && len(spans) == 1 {
+		if key := spans[0].OnlyKey(len(index.Declared)); key != nil {
+			p.ReadRow(table, index, key)
 			return
 		}
 	}
@@ -191,14 +194,14 @@ func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, 
 }
 
 // keys gives a range that holds the span. It includes both ends.
-func (s *span) keys() KeyRange {
+func (s *Span) keys() KeyRange {
 	low, high := make([]byte, 0, usualSortKey), make([]byte, 0, usualSortKey)
 	for _, field := range s.fields[:s.contiguous] {
-		if field.low.set {
-			low = field.order.AppendSortKey(low, field.low.field)
+		if field.Low.Set {
+			low = field.Order.AppendSortKey(low, field.Low.Field)
 		}
-		if field.high.set {
-			high = field.order.AppendSortKey(high, field.high.field)
+		if field.High.Set {
+			high = field.Order.AppendSortKey(high, field.High.Field)
 		}
 	}
 	return keysBetween(low, high)
@@ -212,34 +215,34 @@ type writtenKeys struct {
 	removed bool
 }
 
-// keyOfChange takes rows with the same key, of which one may be the zero Row.
-func keyOfChange(before, after layout.Row) tuple.Tuple {
+// KeyOfChange takes rows with the same key, of which one may be the zero Row.
+func KeyOfChange(before, after layout.Row) tuple.Tuple {
 	if after.Exists() {
 		return after.Key
 	}
 	return before.Key
 }
 
-// noteWrite is all of protectWrite for a change that makes a row differ for the first time. It reports false if the
+// NoteWrite is all of ProtectWrite for a change that makes a row differ for the first time. It reports false if the
 // transaction cannot have written that row before.
-func (r *Root) noteWrite(ctx context.Context, w *writer, before, after layout.Row) (mayRepeat bool, _ error) {
-	name, l, key := w.name, w.table.layout, keyOfChange(before, after)
-	if r.readMode() == WritersReads && r.protection.lastRead.picks(name, l, before) {
-		r.protection.lastRead.index = nil
+func (r *Root) NoteWrite(ctx *sql.Context, w *Writer, before, after layout.Row) (mayRepeat bool, _ error) {
+	name, l, key := w.Name, w.Table.Layout, KeyOfChange(before, after)
+	if r.ReadMode() == WritersReads && r.Protection.lastRead.picks(name, l, before) {
+		r.Protection.lastRead.index = nil
 	}
-	r.protection.marks.noteWrite(name, l.Primary, key)
-	if mayUndo := r.store.MayUndo; mayUndo != nil && *mayUndo {
-		if err := r.protection.noteUndoable(ctx, w, key, before, after); err != nil {
+	r.Protection.marks.noteWrite(name, l.Primary, key)
+	if mayUndo := r.Store.MayUndo; mayUndo != nil && *mayUndo {
+		if err := r.Protection.noteUndoable(ctx, w, key, before, after); err != nil {
 			return false, err
 		}
 	}
-	written := r.protection.written[name]
+	written := r.Protection.written[name]
 	if written == nil || written.layout.ID != l.ID {
-		if r.protection.written == nil {
-			r.protection.written = make(map[string]*writtenKeys)
+		if r.Protection.written == nil {
+			r.Protection.written = make(map[string]*writtenKeys)
 		}
 		written = &writtenKeys{layout: l}
-		r.protection.written[name] = written
+		r.Protection.written[name] = written
 	}
 	first := written.highest == nil || !l.Primary.HasLargeField && l.Primary.Order.Compare(key, written.highest) > 0
 	if first {
@@ -249,55 +252,54 @@ func (r *Root) noteWrite(ctx context.Context, w *writer, before, after layout.Ro
 	return !first && (before.Exists() || written.removed), nil
 }
 
-// notesOnlyHighestWrite reports that noteWrite keeps no more of some changes of one kind than of that with the highest key,
+// NotesOnlyHighestWrite reports that noteWrite keeps no more of some changes of one kind than of that with the highest key,
 // and that none of them needs its read protected.
-func (r *Root) notesOnlyHighestWrite() bool {
-	p, mayUndo := &r.protection, r.store.MayUndo
-	return len(p.marks.written) > maxMarkedWrites && p.lastRead.index == nil && r.readMode() <= WritersReads &&
+func (r *Root) NotesOnlyHighestWrite() bool {
+	p, mayUndo := &r.Protection, r.Store.MayUndo
+	return len(p.marks.written) > maxMarkedWrites && p.lastRead.index == nil && r.ReadMode() <= WritersReads &&
 		(mayUndo == nil || !*mayUndo)
 }
 
-// protectWrite locks a row that a change leaves as the transaction found it. Any other shows in the transaction's
+// ProtectWrite locks a row that a change leaves as the transaction found it. Any other shows in the transaction's
 // edits, where a replay finds it. Both rows have the same key, and one may be the zero Row.
-func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout.Row) error {
-	mayRepeat, err := r.noteWrite(ctx, w, before, after)
+func (r *Root) ProtectWrite(ctx *sql.Context, w *Writer, before, after layout.Row) error {
+	mayRepeat, err := r.NoteWrite(ctx, w, before, after)
 	if err != nil {
 		return err
 	}
-	name, l, key, original := w.name, w.table.layout, keyOfChange(before, after), before
+	name, l, key, original := w.Name, w.Table.Layout, KeyOfChange(before, after), before
 	if mayRepeat {
-		base, err := r.getFrom(ctx, r.base, name)
-		if err != nil || base == nil || base.layout.ID != l.ID { // then any other change of the table clashes
+		base, err := r.GetFrom(ctx, r.Base, name)
+		if err != nil || base == nil || base.Layout.ID != l.ID { // then any other change of the table clashes
 			return err
 		}
-		if original, err = w.rows.FindIn(ctx, &base.maps[0], key); err != nil {
+		if original, err = w.Rows.FindIn(ctx, &base.Maps[0], key); err != nil {
 			return err
 		}
 	}
-	if before.Exists() && !sameRow(original, before) {
-		if err := r.protection.keepPassingValues(ctx, w, original, before); err != nil {
+	if before.Exists() && !SameRow(original, before) {
+		if err := r.Protection.keepPassingValues(ctx, w, original, before); err != nil {
 			return err
 		}
 	}
 	// Without a key, a removed copy is hidden among those that the transaction has added.
-	hidden := l.Keyless && original.Exists() && copiesOf(original) < copiesOf(after) && copiesOf(after) < copiesOf(before)
+	hidden := l.Keyless && original.Exists() && CopiesOf(original) < CopiesOf(after) && CopiesOf(after) < CopiesOf(before)
 	switch {
 	case hidden, !original.Exists() && !after.Exists(): // neither is a way to lock a row
-		r.protection.addRow(name, l.Primary, key)
-		r.protection.undone = true
-	case sameRow(original, after):
-		r.protection.lockRow(name, l.Primary, key)
+		r.Protection.addRow(name, l.Primary, key)
+		r.Protection.undone = true
+	case SameRow(original, after):
+		r.Protection.lockRow(name, l.Primary, key)
 	}
 	return nil
 }
 
 // keepPassingValues protects the values of unique keys that the transaction gave to a row, and now takes from it again.
 // Its edits will not show them. The writer has prepared the row's entries.
-func (p *protection) keepPassingValues(ctx context.Context, w *writer, original, before layout.Row) error {
-	for _, ix := range w.indexes {
-		leaves := len(ix.before) > 0 && !bytes.Equal(ix.before, ix.after)
-		if leaves && ix.index.Unique && !keepsEntry(w.table.layout, ix.index, original, before) {
-			if err := p.addValue(ctx, w, ix.index, ix.before); err != nil {
+func (p *protection) keepPassingValues(ctx *sql.Context, w *Writer, original, before layout.Row) error {
+	for _, ix := range w.Indexes {
+		if len(ix.Before) > 0 && ix.Index.Unique && !KeepsEntry(w.Table.Layout, ix.Index, original, before) {
+			if err := p.addValueOf(ctx, w, ix, before, ix.Before); err != nil {
 				return err
 			}
 		}
@@ -306,14 +308,14 @@ func (p *protection) keepPassingValues(ctx context.Context, w *writer, original,
 }
 
 // noteUndoable notes the row of a write that a client may roll back, and the values of unique keys that it takes.
-func (p *protection) noteUndoable(ctx context.Context, w *writer, key tuple.Tuple, before, after layout.Row) error {
+func (p *protection) noteUndoable(ctx *sql.Context, w *Writer, key tuple.Tuple, before, after layout.Row) error {
 	// Copies that two transactions add to a table without a key do not clash.
-	if l := w.table.layout; !l.Keyless || copiesOf(after) < copiesOf(before) {
-		p.undoable.addRow(w.name, l.Primary, key)
+	if l := w.Table.Layout; !l.Keyless || CopiesOf(after) < CopiesOf(before) {
+		p.undoable.addRow(w.Name, l.Primary, key)
 	}
-	for _, ix := range w.indexes {
-		if after.Exists() && ix.index.Unique && len(ix.after) > 0 && !bytes.Equal(ix.before, ix.after) {
-			if err := p.undoable.addValue(ctx, w, ix.index, ix.after); err != nil {
+	for _, ix := range w.Indexes {
+		if after.Exists() && ix.Index.Unique && len(ix.After) > 0 {
+			if err := p.undoable.addValueOf(ctx, w, ix, after, ix.After); err != nil {
 				return err
 			}
 		}
@@ -321,13 +323,22 @@ func (p *protection) noteUndoable(ctx context.Context, w *writer, key tuple.Tupl
 	return nil
 }
 
-// protectReplace is protectWrite for a change that may give the row another key.
-func (r *Root) protectReplace(ctx context.Context, w *writer, before, after layout.Row) error {
+// protectReplace is ProtectWrite for a change that may give the row another key.
+func (r *Root) protectReplace(ctx *sql.Context, w *Writer, before, after layout.Row) error {
 	if !before.Exists() || !after.Exists() || bytes.Equal(before.Key, after.Key) {
-		return r.protectWrite(ctx, w, before, after)
+		return r.ProtectWrite(ctx, w, before, after)
 	}
-	if err := r.protectWrite(ctx, w, before, layout.Row{}); err != nil {
+	if err := r.ProtectWrite(ctx, w, before, layout.Row{}); err != nil {
 		return err
 	}
-	return r.protectWrite(ctx, w, layout.Row{}, after)
+	return r.ProtectWrite(ctx, w, layout.Row{}, after)
 }
+
+// ProtectSchema puts a table into the footprint, without any of its rows.
+func (t *Table) ProtectSchema() {
+	none := []byte{0}
+	t.Root.Protection.add(t.name, layout.PrimaryName, KeyRange{Low: none, High: none})
+}
+
+// ProtectViews puts the definitions of all views into the footprint.
+func (r *Root) ProtectViews() { r.Protection.addTable(FragmentTable) }

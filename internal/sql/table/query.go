@@ -33,7 +33,7 @@ type Query struct {
 
 // Select reads rows without the engine.
 func (t *Table) Select(ctx *sql.Context, q Query) (*Rows, error) {
-	table, err := t.current(ctx)
+	table, err := t.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -43,17 +43,17 @@ func (t *Table) Select(ctx *sql.Context, q Query) (*Rows, error) {
 // selection is the memory of one Select, which the next may use again.
 type selection struct {
 	rows  Rows
-	spans [1]span
+	spans [1]Span
 	// search is memory for one by place.
 	search cellSearch
 }
 
-func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query) (*Rows, error) {
-	position := table.indexNamed(cmp.Or(q.Index, layout.PrimaryName))
+func (s *selection) start(ctx *sql.Context, t *Table, table *Contents, q *Query) (*Rows, error) {
+	position := table.IndexNamed(cmp.Or(q.Index, layout.PrimaryName))
 	if position < 0 {
 		return nil, sql.ErrIndexNotFound.New(q.Index)
 	}
-	index, fields := table.index(position), s.spans[0].fields[:0]
+	index, fields := table.Index(position), s.spans[0].fields[:0]
 	bounded := q.Lower.Field != nil || q.Upper.Field != nil
 	serves := index.IsOrdered() &&
 		(len(q.Equal) < len(index.Declared) || len(q.Equal) == len(index.Declared) && !bounded)
@@ -64,27 +64,27 @@ func (s *selection) start(ctx *sql.Context, t *Table, table *contents, q *Query)
 		return nil, fmt.Errorf("index %s of %s cannot serve this query", index.Name, t.name)
 	}
 	for i, field := range q.Equal {
-		at := edge{field: field, set: true, inclusive: field != nil}
-		fields = append(fields, interval{order: index.Order[i], low: at, high: at, runes: -1})
+		at := Edge{Field: field, Set: true, Inclusive: field != nil}
+		fields = append(fields, Interval{Order: index.Order[i], Low: at, High: at, Runes: -1})
 	}
 	if bounded {
-		fields = append(fields, interval{
-			order: index.Order[len(fields)], runes: -1,
-			low:  edge{field: q.Lower.Field, set: true, inclusive: q.Lower.Inclusive && q.Lower.Field != nil},
-			high: edge{field: q.Upper.Field, set: q.Upper.Field != nil, inclusive: q.Upper.Inclusive},
+		fields = append(fields, Interval{
+			Order: index.Order[len(fields)], Runes: -1,
+			Low:  Edge{Field: q.Lower.Field, Set: true, Inclusive: q.Lower.Inclusive && q.Lower.Field != nil},
+			High: Edge{Field: q.Upper.Field, Set: q.Upper.Field != nil, Inclusive: q.Upper.Inclusive},
 		})
 	}
 	key := s.spans[0].key
-	s.spans[0] = newSpan(fields)
+	s.spans[0] = NewSpan(fields)
 	s.spans[0].key = key
-	s.rows = Rows{spans: s.spans[:], reverse: q.Reverse, rowKey: s.rows.rowKey, outputs: s.rows.outputs}
+	s.rows = Rows{Spans: s.spans[:], reverse: q.Reverse, rowKey: s.rows.rowKey, outputs: s.rows.outputs}
 	if q.Area != nil {
 		var err error
-		if position, s.rows.spans, err = t.spansOver(ctx, table, position, *q.Area, &s.search); err != nil {
+		if position, s.rows.Spans, err = t.spansOver(ctx, table, position, *q.Area, &s.search); err != nil {
 			return nil, err
 		}
 	}
-	return &s.rows, t.start(ctx, &s.rows, table, position, q.Columns)
+	return &s.rows, t.StartRead(ctx, &s.rows, table, position, q.Columns)
 }
 
 // eachRow visits the stored rows in order: in a keyless table, equal ones once.
@@ -97,7 +97,7 @@ func (t *Table) eachRow(ctx *sql.Context, visit func(layout.Row) error) error {
 		if more, err := rows.Advance(ctx); !more {
 			return err
 		}
-		if err := visit(rows.row); err != nil {
+		if err := visit(rows.Stored); err != nil {
 			return err
 		}
 		rows.repeats = 0

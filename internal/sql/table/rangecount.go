@@ -10,16 +10,16 @@ const countedSpans = 8
 // RowsIn tells a planner about how many entries a lookup passes, from the counts in the tree's nodes. It does not see
 // edits that are pending, and adds nothing to what a transaction has read.
 func (t *Table) RowsIn(ctx *sql.Context, lookup sql.IndexLookup) (rows float64, known bool) {
-	table, err := t.current(ctx) // any error comes again when the table is read
+	table, err := t.Current(ctx) // any error comes again when the table is read
 	ranges, ok := lookup.Ranges.(sql.MySQLRangeCollection)
 	if err != nil || !ok {
 		return 0, false
 	}
-	position := table.indexNamed(storedName(lookup.Index))
-	if position < 0 || !table.index(position).Searchable {
+	position := table.IndexNamed(storedName(lookup.Index))
+	if position < 0 || !table.Index(position).Searchable {
 		return 0, false
 	}
-	index := table.index(position)
+	index := table.Index(position)
 	if area, ok := areaOf(ranges); ok {
 		return t.entriesOver(ctx, table, position, area)
 	} else if index.Spatial {
@@ -29,7 +29,7 @@ func (t *Table) RowsIn(ctx *sql.Context, lookup sql.IndexLookup) (rows float64, 
 	if err != nil {
 		return 0, false
 	}
-	entries, err := table.maps[position].Tree(ctx, &t.root.storage, index)
+	entries, err := table.Maps[position].Tree(ctx, &t.Root.Storage, index)
 	if err != nil {
 		return 0, false
 	}

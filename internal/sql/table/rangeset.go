@@ -1,7 +1,10 @@
 package table
 
 import (
+	"bytes"
 	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
@@ -23,8 +26,8 @@ type rangeSet struct {
 
 // ReadRangeBytes is about the most memory that the record of the root's reads takes.
 func (r *Root) ReadRangeBytes() int {
-	const rangeBytes = 3 * maxEdgeBytes
-	p := &r.protection
+	const rangeBytes = 3 * MaxEdgeBytes
+	p := &r.Protection
 	return rangeBytes * (p.count + p.undoable.count + p.marks.readsAfter.count)
 }
 
@@ -74,32 +77,44 @@ func (p *rangeSet) addRow(table string, primary *layout.Index, key tuple.Tuple) 
 	p.add(table, layout.PrimaryName, keysBetween(sortKey, sortKey))
 }
 
+// addValueOf takes one of the two rows of a change that the writer has prepared, with its entry. It adds that row's value,
+// unless the change surely keeps it.
+func (p *rangeSet) addValueOf(ctx *sql.Context, w *Writer, ix *IndexWriter, row layout.Row, entry tuple.Tuple) error {
+	uncut, err := UncutEntry(ctx, w.Coder, ix.Index, row, entry)
+	if uncut != nil {
+		err = p.addValue(ctx, w, ix.Index, uncut)
+	}
+	if err != nil || bytes.Equal(ix.Before, ix.After) {
+		return err
+	}
+	return p.addValue(ctx, w, ix.Index, entry)
+}
+
 // addValue adds the rows that have the value of an entry in a unique index, unless that has a NULL.
-func (p *rangeSet) addValue(ctx context.Context, w *writer, index *layout.Index, entry tuple.Tuple) error {
+func (p *rangeSet) addValue(ctx context.Context, w *Writer, index *layout.Index, entry tuple.Tuple) error {
 	var value []byte
 	switch count := len(index.Declared); {
 	case index.HasNull(entry):
 		return nil
-	case goesByDigest(index):
-		digest, err := edits.DigestOf(ctx, w.storage, index, entry)
-		if err != nil {
+	case GoesByDigest(index):
+		var err error
+		if value, err = edits.OrderedDigestOf(ctx, w.Storage, index, entry); err != nil {
 			return err
 		}
-		value = digest[:]
 	default:
 		value = index.Order[:count].AppendSortKey(nil, edits.Plain(index, count, entry))
 	}
-	p.add(w.name, index.Name, keysBetween(value, value))
+	p.add(w.Name, index.Name, keysBetween(value, value))
 	return nil
 }
 
-// spansSortKeys reports whether the spans of an index are ranges of its sort keys.
-func spansSortKeys(index *layout.Index) bool {
+// SpansSortKeys reports whether the spans of an index are ranges of its sort keys.
+func SpansSortKeys(index *layout.Index) bool {
 	return !index.HasPrefix && !index.HasLargeField && !index.Spatial
 }
 
-func (p *rangeSet) addSpans(table string, index *layout.Index, spans []span) {
-	if !spansSortKeys(index) {
+func (p *rangeSet) addSpans(table string, index *layout.Index, spans []Span) {
+	if !SpansSortKeys(index) {
 		p.addTable(table)
 		return
 	}
@@ -108,12 +123,21 @@ func (p *rangeSet) addSpans(table string, index *layout.Index, spans []span) {
 	}
 }
 
-// addPrefix adds the entries of an index whose first count fields equal those of key.
-func (p *rangeSet) addPrefix(table string, index *layout.Index, count int, key tuple.Tuple) {
-	if spansSortKeys(index) {
+// AddPrefix adds the entries of an index whose first count fields equal those of key.
+func (p *rangeSet) AddPrefix(table string, index *layout.Index, count int, key tuple.Tuple) {
+	if SpansSortKeys(index) {
 		prefix := index.Order[:count].AppendSortKey(nil, edits.Plain(index, count, key))
 		p.add(table, index.Name, keysBetween(prefix, prefix))
 	} else {
 		p.addTable(table)
 	}
+}
+
+// IdentifiesRows picks the indexes in which two changes of one key clash.
+func IdentifiesRows(index *layout.Index) bool { return index.Primary || index.Unique }
+
+// GoesByDigest picks the unique indexes whose sort keys do not show which values are equal. A Touched has the digests
+// of their values in place of sort keys, and a Footprint may have both.
+func GoesByDigest(index *layout.Index) bool {
+	return index.Unique && !index.Primary && (index.HasLargeField || index.ScattersEquals)
 }

@@ -37,7 +37,7 @@ func (n *Name) in(commit chunk.Addr) chunk.Addr {
 	return commit
 }
 
-var fragmentName = NewName(fragmentTable)
+var fragmentName = NewName(FragmentTable)
 
 // Commit is a commit to read from, without a Root.
 type Commit struct {
@@ -49,7 +49,7 @@ type Commit struct {
 // Reader runs one Query after another, in memory that it reuses: what it has read is valid until the next Reset.
 type Reader struct {
 	table    Table
-	contents *contents
+	contents *Contents
 	// root stands in for the Root of a table that was opened without one. It has only its storage and cache.
 	root      Root
 	selection selection
@@ -67,7 +67,7 @@ func (r *Reader) Reset() {
 // Use turns r to the present version of a table.
 func (r *Reader) Use(ctx *sql.Context, t *Table) (err error) {
 	r.table = *t
-	r.contents, err = t.current(ctx)
+	r.contents, err = t.Current(ctx)
 	return err
 }
 
@@ -77,11 +77,11 @@ func (r *Reader) Open(ctx context.Context, at Commit, name *Name) bool {
 	if err != nil || addr.IsZero() {
 		return false
 	}
-	r.root.storage.Source, r.root.store.Cache = r.source(at), at.Cache
-	if r.contents, err = at.Cache.table(ctx, r.root.storage.Source, name.text, addr); err != nil {
+	r.root.Storage.Source, r.root.Store.Cache = r.source(at), at.Cache
+	if r.contents, err = at.Cache.table(ctx, r.root.Storage.Source, name.text, addr); err != nil {
 		return false
 	}
-	r.table = Table{root: &r.root, name: name.text, layout: r.contents.layout}
+	r.table = Table{Root: &r.root, name: name.text, layout: r.contents.Layout}
 	return true
 }
 
@@ -106,13 +106,13 @@ func (r *Reader) locate(ctx context.Context, at Commit, name *Name) (chunk.Addr,
 func (r *Reader) Name() string { return r.table.name }
 
 // Layout is the table's schema.
-func (r *Reader) Layout() *layout.Layout { return r.contents.layout }
+func (r *Reader) Layout() *layout.Layout { return r.contents.Layout }
 
 // Count is the number of rows.
-func (r *Reader) Count() uint64 { return r.contents.count }
+func (r *Reader) Count() uint64 { return r.contents.Count }
 
 // IsCold reports whether the statement has had to wait for another node.
-func (r *Reader) IsCold() bool { return chunk.Cold(r.table.root.storage.Source.Chunks) != nil }
+func (r *Reader) IsCold() bool { return chunk.Cold(r.table.Root.Storage.Source.Chunks) != nil }
 
 // Select is Table.Select. It ends the rows of the one before, whose fields stay valid.
 func (r *Reader) Select(ctx *sql.Context, q *Query) (*Rows, error) {
@@ -125,17 +125,17 @@ func (r *Reader) Select(ctx *sql.Context, q *Query) (*Rows, error) {
 
 // Decode gives the engine's value for a field of a column.
 func (r *Reader) Decode(ctx context.Context, column int, field []byte) (any, error) {
-	return r.contents.layout.Columns[column].Codec.Decode(ctx, &r.table.root.storage, field)
+	return r.contents.Layout.Columns[column].Codec.Decode(ctx, &r.table.Root.Storage, field)
 }
 
 // Content gives the bytes of a text, a document or a shape that is not NULL, wherever they are kept.
 func (r *Reader) Content(ctx context.Context, column int, field []byte) ([]byte, error) {
-	return r.contents.layout.Columns[column].Codec.Content(ctx, &r.table.root.storage, field)
+	return r.contents.Layout.Columns[column].Codec.Content(ctx, &r.table.Root.Storage, field)
 }
 
 // AppendText appends a field that is not NULL as the text protocol sends it in utf8mb4.
 func (r *Reader) AppendText(ctx *sql.Context, dst []byte, column int, field []byte) ([]byte, error) {
-	codec := &r.contents.layout.Columns[column].Codec
+	codec := &r.contents.Layout.Columns[column].Codec
 	switch e := codec.Encoding; {
 	case e == tuple.Text, e == tuple.AdaptiveText, e == tuple.TextAddr:
 		content, err := r.Content(ctx, column, field)

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -33,7 +34,7 @@ func (t *Table) RewriteInserter(
 			return nil, err
 		}
 	}
-	definition := table.layout.Definition()
+	definition := table.Layout.Definition()
 	formerKey := slices.Clone(definition.PrimaryKey)
 	if err := t.changeColumn(ctx, definition, oldColumn, newColumn); err != nil {
 		return nil, err
@@ -50,7 +51,7 @@ func (t *Table) RewriteInserter(
 		return nil, err
 	}
 	t.rewritten = true
-	return ignoreRows{&editor{table: t}}, nil
+	return ignoreRows{&Editor{Table: t}}, nil
 }
 
 // arrange takes the primary key from the engine's schema, and the order of the columns if that may have changed.
@@ -80,44 +81,44 @@ func arrange(d *layout.Definition, formerKey []uint64, schema sql.PrimaryKeySche
 }
 
 // rewrite gives the table another definition, and makes each row anew. Columns are matched by their tags.
-func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.Definition) error {
+func (t *Table) rewrite(ctx *sql.Context, table *Contents, definition *layout.Definition) error {
 	definition.UseTodaysEncodings()
 	l, err := definition.Build()
 	if err == nil {
-		err = checkAgainstQueries(ctx, table.layout, l)
+		err = CheckAgainstQueries(ctx, table.Layout, l)
 	}
 	if err != nil {
 		return err
 	}
-	empty := emptyContents(l)
+	empty := EmptyContents(l)
 	if l.AutoIncrement >= 0 {
-		empty.autoIncrement = max(table.autoIncrement, tabledef.FirstKey(ctx))
+		empty.AutoIncrement = max(table.AutoIncrement, tabledef.FirstKey(ctx))
 	}
-	r := &rewriter{table: t, old: newCoder(table.layout, t.name, &t.root.storage),
-		writer: t.root.newWriter(t.name, empty)}
-	defer r.writer.abandon()
-	defer t.root.giveBack()
+	r := &rewriter{table: t, old: coding.NewCoder(table.Layout, t.name, &t.Root.Storage),
+		writer: t.Root.NewWriter(t.name, empty)}
+	defer r.writer.Abandon()
+	defer t.Root.giveBack()
 	if err := r.plan(ctx); err != nil {
 		return err
 	}
 	if err := t.eachRow(ctx, func(row layout.Row) error { return r.copyRow(ctx, row) }); err != nil {
 		return err
 	}
-	if table, err = r.writer.finish(); err != nil {
+	if table, err = r.writer.Finish(); err != nil {
 		return err
 	}
-	if err := t.root.redefine(ctx, t.name, table); err != nil {
+	if err := t.Root.redefine(ctx, t.name, table); err != nil {
 		return err
 	}
-	t.layout = table.layout
-	return t.root.limitPending(ctx)
+	t.layout = table.Layout
+	return t.Root.LimitPending(ctx)
 }
 
 // rewriter fills a table's replacement.
 type rewriter struct {
 	table  *Table
-	old    *coder
-	writer *writer
+	old    *coding.Coder
+	writer *Writer
 	// sources has each column's position in an old row, or -1 for a new column.
 	sources []int
 	// computed are the columns whose values come from their defaults or formulas.
@@ -132,48 +133,49 @@ type rewriter struct {
 }
 
 func (r *rewriter) plan(ctx *sql.Context) (err error) {
-	r.oldPlace = r.old.layout.ColumnByName(tabledef.PlaceColumn)
-	r.newPlace = r.writer.coder.layout.ColumnByName(tabledef.PlaceColumn)
+	r.oldPlace = r.old.Layout.ColumnByName(tabledef.PlaceColumn)
+	r.newPlace = r.writer.Coder.Layout.ColumnByName(tabledef.PlaceColumn)
 	var fresh, retyped []int
-	for i, column := range r.writer.coder.layout.Columns {
-		source := r.old.layout.ColumnByTag(column.Tag)
+	for i, column := range r.writer.Coder.Layout.Columns {
+		source := r.old.Layout.ColumnByTag(column.Tag)
 		r.sources = append(r.sources, source)
 		switch {
-		case column.AutoIncrement && (source < 0 || !r.old.layout.Columns[source].AutoIncrement):
+		case column.AutoIncrement && (source < 0 || !r.old.Layout.Columns[source].AutoIncrement):
 			r.numbers, retyped = true, append(retyped, i)
 		case source < 0:
 			fresh = append(fresh, i)
-		case column.Generated && !hasSameFormula(column, r.old.layout.Columns[source]):
+		case column.Generated && !HasSameFormula(column, r.old.Layout.Columns[source]):
 			r.changesValues, fresh = true, append(fresh, i)
-		case column.SQLType != r.old.layout.Columns[source].SQLType:
+		case column.SQLType != r.old.Layout.Columns[source].SQLType:
 			r.changesValues, retyped = true, append(retyped, i)
 		}
 	}
-	if r.computed, err = r.writer.coder.Outdated(ctx, fresh, retyped); err != nil {
+	if r.computed, err = r.writer.Coder.Outdated(ctx, fresh, retyped); err != nil {
 		return err
 	}
 	changed := slices.Concat(r.computed, retyped)
-	r.writer.takesTwins = r.keepsKey(r.writer.table.layout.Primary, changed)
-	for _, ix := range r.writer.indexes {
-		ix.takesTwins = r.keepsKey(ix.index, changed)
+	r.writer.takesTwins = r.keepsKey(r.writer.Table.Layout.Primary, changed)
+	for _, ix := range r.writer.Indexes {
+		ix.takesTwins = r.keepsKey(ix.Index, changed)
 	}
 	return nil
 }
 
 // keepsKey reports whether an index gets the very values that a unique one had. Twins that Dolt stored there may stay.
 func (r *rewriter) keepsKey(index *layout.Index, changed []int) bool {
-	old, l := r.old.layout, r.writer.table.layout
+	old, l := r.old.Layout, r.writer.Table.Layout
 	isChanged := func(column int) bool {
 		source := r.sources[column]
 		return source < 0 || slices.Contains(changed, column) ||
 			!old.Columns[source].Codec.Type.Equals(l.Columns[column].Codec.Type)
 	}
-	isSame := func(was *layout.Index) bool { return was.Unique && slices.Equal(tagsOf(old, was), tagsOf(l, index)) }
+	isSame := func(was *layout.Index) bool { return was.Unique && slices.Equal(TagsOf(old, was), TagsOf(l, index)) }
 	return !slices.ContainsFunc(index.Declared, isChanged) &&
 		(isSame(old.Primary) || slices.ContainsFunc(old.Indexes, isSame))
 }
 
-func hasSameFormula(a, b layout.Column) bool {
+// HasSameFormula compares the default or formula of two columns, and their types.
+func HasSameFormula(a, b layout.Column) bool {
 	return a.Generated == b.Generated && a.Default == b.Default && a.SQLType == b.SQLType
 }
 
@@ -183,7 +185,7 @@ func (r *rewriter) copyRow(ctx *sql.Context, row layout.Row) error {
 		return err
 	}
 	copies := uint64(1)
-	if r.old.layout.Keyless {
+	if r.old.Layout.Keyless {
 		copies = tuple.Copies(row.Value)
 	}
 	for ; copies > 0 && err == nil; copies-- {
@@ -193,17 +195,17 @@ func (r *rewriter) copyRow(ctx *sql.Context, row layout.Row) error {
 }
 
 func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
-	c, values := r.writer.coder, make(sql.Row, len(r.sources))
+	c, values := r.writer.Coder, make(sql.Row, len(r.sources))
 	r.copied++
 	for i, source := range r.sources {
 		if source < 0 || slices.Contains(r.computed, i) {
 			continue
 		}
-		from, to := &r.old.layout.Columns[source], &c.layout.Columns[i]
+		from, to := &r.old.Layout.Columns[source], &c.Layout.Columns[i]
 		if values[i] = old[source]; from.SQLType == to.SQLType {
 			continue
 		}
-		if values[i], err = modified(ctx, values[i], from, to); err != nil {
+		if values[i], err = ModifiedValue(ctx, values[i], from, to); err != nil {
 			return err
 		}
 	}
@@ -219,15 +221,15 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 		values[r.newPlace] = r.copied
 	}
 	if r.changesValues {
-		if err := c.testChecks(ctx, values); err != nil {
+		if err := c.TestChecks(ctx, values); err != nil {
 			return err
 		}
 	}
 	return r.writer.insert(ctx, values)
 }
 
-// modified is a value after its column has got another type.
-func modified(ctx *sql.Context, value any, from, to *layout.Column) (_ any, err error) {
+// ModifiedValue is a value after its column has got another type.
+func ModifiedValue(ctx *sql.Context, value any, from, to *layout.Column) (_ any, err error) {
 	typ := from.Codec.Type
 	if text, declared := from.Bounds.Text(value); declared && types.IsText(to.Codec.Type) {
 		value, typ = text, types.LongText
@@ -243,27 +245,27 @@ func (r *rewriter) place(old sql.Row) uint64 {
 	if r.oldPlace < 0 {
 		return r.copied
 	}
-	place, _ := keyOf(old[r.oldPlace])
+	place, _ := CounterBits(old[r.oldPlace])
 	return place
 }
 
 // number gives a value to a column that becomes AUTO_INCREMENT, unless it has one. A new column counts from 1, or
 // from where the statement says.
 func (r *rewriter) number(ctx *sql.Context, values sql.Row, place uint64) (err error) {
-	t, column := r.table, r.writer.coder.layout.AutoIncrement
-	key, isNegative := keyOf(values[column])
+	t, column := r.table, r.writer.Coder.Layout.AutoIncrement
+	key, isNegative := CounterBits(values[column])
 	switch {
 	case r.sources[column] < 0:
 		key = tabledef.FirstKey(ctx) + place - 1
 	case isNegative:
 		return nil
 	case values[column] == nil || key == 0 && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):
-		if key, err = t.nextValue(ctx, r.writer.table); err != nil {
+		if key, err = t.nextValue(ctx, r.writer.Table); err != nil {
 			return err
 		}
 	}
-	t.root.store.Counters.Skip(t.name, successor(key))
-	values[column], err = r.writer.coder.Fit(ctx, column, key, types.Uint64)
+	t.Root.Store.Counters.Skip(t.name, successor(key))
+	values[column], err = r.writer.Coder.Fit(ctx, column, key, types.Uint64)
 	return err
 }
 
@@ -276,9 +278,9 @@ func (t *Table) ModifyStoredCollation(ctx *sql.Context, collation sql.CollationI
 	if err != nil {
 		return err
 	}
-	definition := table.layout.Definition()
+	definition := table.Layout.Definition()
 	definition.Collation = collation
-	for i, column := range table.layout.Columns {
+	for i, column := range table.Layout.Columns {
 		if !types.IsTextOnly(column.Codec.Type) && !coerce.IsMember(column.Codec.Type) {
 			continue
 		}

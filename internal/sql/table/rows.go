@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
@@ -20,19 +22,19 @@ import (
 type Rows struct {
 	storage *edits.Storage
 	name    string
-	table   *contents
+	table   *Contents
 	// position says which of the table's maps is read.
 	position int
-	index    *layout.Index
-	// spans are those not yet finished.
-	spans   []span
+	Index    *layout.Index
+	// Spans are those not yet finished.
+	Spans   []Span
 	reverse bool
-	filter  pushdown.Filter
+	Filter  pushdown.Filter
 	// shortcut may be nil. Only Next heeds it.
 	shortcut pushdown.Shortcut
 	// rechecked are the columns that the spans' recheck ranges are about.
 	rechecked []int
-	coder     *coder
+	coder     *coding.Coder
 
 	outputs []output
 	// covering reports that a secondary index has all the outputs, so that its entry stands in for the row.
@@ -48,7 +50,7 @@ type Rows struct {
 	partial *partialRead
 	// scouted is how many of the coming entries a scout has seen, and scouting how far it last went.
 	scouted, scouting int
-	row               layout.Row
+	Stored            layout.Row
 	isInside          bool
 	// repeats is how many more copies of a keyless row are due.
 	repeats uint64
@@ -66,28 +68,28 @@ type output struct {
 	place layout.Place
 }
 
-// start completes rows, whose spans are set, for a read of the map at position.
-func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position int, columns []int) error {
-	index := table.index(position)
-	t.root.protectRows(t.name, table.layout, index, rows)
+// StartRead completes rows, whose spans are set, for a read of the map at position.
+func (t *Table) StartRead(ctx *sql.Context, rows *Rows, table *Contents, position int, columns []int) error {
+	index := table.Index(position)
+	t.Root.protectRows(t.name, table.Layout, index, rows)
 	// Only a lookup by primary key sees pending edits. Any other read has them put into its tree first.
-	if table.maps[position].Pending() > 0 && (position > 0 || slices.ContainsFunc(rows.spans, func(s span) bool {
-		return s.onlyKey(len(index.Fields)) == nil
+	if table.Maps[position].Pending() > 0 && (position > 0 || slices.ContainsFunc(rows.Spans, func(s Span) bool {
+		return s.OnlyKey(len(index.Fields)) == nil
 	})) {
-		settled, err := table.maps[position].Settle(ctx, &t.root.storage, index)
+		settled, err := table.Maps[position].Settle(ctx, &t.Root.Storage, index)
 		if err != nil {
 			return err
 		}
-		table = table.copy()
-		table.maps[position] = settled
-		t.root.set(t.name, table)
+		table = table.Copy()
+		table.Maps[position] = settled
+		t.Root.Set(t.name, table)
 	}
-	rows.storage, rows.name, rows.table, rows.position, rows.index = &t.root.storage, t.name, table, position, index
-	rows.covering = position > 0 && !table.layout.Keyless && !index.HasPrefix &&
+	rows.storage, rows.name, rows.table, rows.position, rows.Index = &t.Root.Storage, t.name, table, position, index
+	rows.covering = position > 0 && !table.Layout.Keyless && !index.HasPrefix &&
 		!slices.ContainsFunc(columns, func(column int) bool { return index.FieldOf(column) < 0 })
 	rows.outputs = slices.Grow(rows.outputs[:0], len(columns))[:len(columns)]
 	for i, column := range columns {
-		rows.outputs[i] = output{table.layout.Columns[column].Codec, table.layout.Columns[column].Place}
+		rows.outputs[i] = output{table.Layout.Columns[column].Codec, table.Layout.Columns[column].Place}
 		if rows.covering {
 			rows.outputs[i].place = layout.Place{InKey: true, Field: index.FieldOf(column)}
 		}
@@ -103,7 +105,7 @@ func (r *Rows) Advance(ctx *sql.Context) (found bool, err error) {
 	return found, err
 }
 
-func (r *Rows) hasMore() bool { return r.repeats > 0 || len(r.spans) > 0 }
+func (r *Rows) hasMore() bool { return r.repeats > 0 || len(r.Spans) > 0 }
 
 // try moves on by one entry, and reports whether that gave a row.
 func (r *Rows) try(ctx *sql.Context) (bool, error) {
@@ -115,9 +117,9 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 	if err := r.scoutIfDue(ctx); err != nil {
 		return false, err
 	}
-	current := &r.spans[0]
+	current := &r.Spans[0]
 	var err error
-	if r.row, err = r.nextRow(ctx); err != nil || !r.row.Exists() || !r.filter.Passes(r) {
+	if r.Stored, err = r.nextRow(ctx); err != nil || !r.Stored.Exists() || !r.Filter.Passes(r) {
 		return false, err
 	}
 	if current.recheck != nil {
@@ -125,14 +127,14 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 			return false, err
 		}
 	}
-	if r.table.layout.Keyless {
-		r.repeats = max(tuple.Copies(r.row.Value), 1) - 1
+	if r.table.Layout.Keyless {
+		r.repeats = max(tuple.Copies(r.Stored.Value), 1) - 1
 	}
 	return true, nil
 }
 
 // nextEntry returns the next entry of the first span, or the zero Row. It drops the span once that is finished.
-func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error) {
+func (r *Rows) nextEntry(ctx *sql.Context, s *Span) (entry layout.Row, err error) {
 	if r.cursor == nil && r.needsPreparing() {
 		if err := r.prepare(ctx); err != nil {
 			return layout.Row{}, err
@@ -140,8 +142,8 @@ func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error
 	}
 	if r.cursor != nil {
 		err = r.step(ctx)
-	} else if key := s.onlyKey(len(r.index.Fields)); key != nil && r.position == 0 {
-		if entry, err = r.table.maps[0].Find(ctx, r.storage, r.index, key); entry.Exists() && !s.admits(entry.Key) {
+	} else if key := s.OnlyKey(len(r.Index.Fields)); key != nil && r.position == 0 {
+		if entry, err = r.table.Maps[0].Find(ctx, r.storage, r.Index, key); entry.Exists() && !s.admits(entry.Key) {
 			entry = layout.Row{}
 		}
 		r.finishSpan()
@@ -169,10 +171,10 @@ func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error
 
 // finishSpan goes on to the next spelling of the first span, or else to the next span.
 func (r *Rows) finishSpan() {
-	if r.cursor = nil; len(r.spans[0].spellings) > 0 {
-		r.spans[0].nextSpelling()
+	if r.cursor = nil; len(r.Spans[0].spellings) > 0 {
+		r.Spans[0].nextSpelling()
 	} else {
-		r.spans = r.spans[1:]
+		r.Spans = r.Spans[1:]
 	}
 }
 
@@ -184,7 +186,7 @@ func (r *Rows) step(ctx *sql.Context) error {
 }
 
 func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
-	t, err := r.treeOf(ctx, &r.spans[0])
+	t, err := r.treeOf(ctx, &r.Spans[0])
 	if err != nil {
 		return err
 	}
@@ -193,8 +195,8 @@ func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
 		return err
 	}
 	reached := func(key []byte) (bool, error) { return locate(key) != below, nil }
-	if fields := r.spans[0].fields; len(fields) > 0 && fields[0].order.IsInteger() {
-		r.cursor, err = t.SeekNear(ctx, fields[0].order.Number(fields[0].low.field), reached)
+	if fields := r.Spans[0].fields; len(fields) > 0 && fields[0].Order.IsInteger() {
+		r.cursor, err = t.SeekNear(ctx, fields[0].Order.Number(fields[0].Low.Field), reached)
 	} else {
 		r.cursor, err = t.Seek(ctx, reached)
 	}
@@ -208,30 +210,31 @@ func (r *Rows) rowOf(ctx *sql.Context, entry layout.Row) (layout.Row, error) {
 	if err := entry.Key.Check(); err != nil || r.covering {
 		return entry, err
 	}
-	r.rowKey = r.index.AppendRowKey(r.rowKey[:0], entry.Key)
-	row, err := r.table.maps[0].Find(ctx, r.storage, r.table.layout.Primary, r.rowKey)
+	r.rowKey = r.Index.AppendRowKey(r.rowKey[:0], entry.Key)
+	row, err := r.table.Maps[0].Find(ctx, r.storage, r.table.Layout.Primary, r.rowKey)
 	switch {
 	case err != nil:
 		return row, err
 	case row.Exists():
 		return row, row.Check()
-	case r.table.layout.Keyless: // Dolt leaves entries behind for the rows that INSERT IGNORE skipped
+	case r.table.Layout.Keyless: // Dolt leaves entries behind for the rows that INSERT IGNORE skipped
 		return row, nil
 	default:
-		return row, errDanglingEntry(r.name, r.index)
+		return row, DanglingEntryError(r.name, r.Index)
 	}
 }
 
-func errDanglingEntry(table string, index *layout.Index) error {
+// DanglingEntryError is for an entry of an index that has no row.
+func DanglingEntryError(table string, index *layout.Index) error {
 	return fmt.Errorf("%w: index %s of %s has an entry for a row that is not there", tuple.ErrMalformed,
 		index.Name, table)
 }
 
 func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) {
 	if r.coder == nil {
-		r.coder = newCoder(r.table.layout, r.name, r.storage)
+		r.coder = coding.NewCoder(r.table.Layout, r.name, r.storage)
 	}
-	values, err := r.coder.Decode(ctx, r.row)
+	values, err := r.coder.Decode(ctx, r.Stored)
 	if err != nil {
 		return false, err
 	}
@@ -244,7 +247,7 @@ func (r *Rows) recheck(ctx *sql.Context, ranges []sql.MySQLRange) (bool, error) 
 }
 
 // Field gives the i-th selected column of the current row as it is stored, or nil for NULL.
-func (r *Rows) Field(i int) []byte { return r.row.At(r.outputs[i].place) }
+func (r *Rows) Field(i int) []byte { return r.Stored.At(r.outputs[i].place) }
 
 // Next implements sql.RowIter. It leaves virtual columns to the engine.
 func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
@@ -274,7 +277,7 @@ func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
 func (r *Rows) takesShortcut() bool { return r.shortcut != nil && r.shortcut.Takes(r) }
 
 // decode gives the current row. Without a keeper, its texts share the memory of its leaf.
-func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
+func (r *Rows) decode(ctx *sql.Context, kept *Keeper) (row sql.Row, err error) {
 	width := len(r.outputs)
 	if len(r.slab) < width || r.slab == nil {
 		r.slabRows = min(2*r.slabRows+1, maxSlabRows)
@@ -284,7 +287,7 @@ func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
 	for i := range row {
 		codec, field := &r.outputs[i].codec, r.Field(i)
 		if kept != nil && codec.Encoding.Width() == 0 {
-			field = kept.keep(field)
+			field = kept.Keep(field)
 		}
 		if row[i], err = codec.Decode(ctx, r.storage, field); err != nil {
 			return nil, err
@@ -295,3 +298,20 @@ func (r *Rows) decode(ctx *sql.Context, kept *keeper) (row sql.Row, err error) {
 
 // Close implements sql.RowIter.
 func (r *Rows) Close(*sql.Context) error { return nil }
+
+// DrainRows visits all rows, and closes them.
+func DrainRows(ctx *sql.Context, rows sql.RowIter, visit func(sql.Row) error) (err error) {
+	defer func() { err = cmp.Or(err, rows.Close(ctx)) }()
+	for {
+		row, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+}

@@ -25,7 +25,7 @@ const (
 func (r *Rows) isCold() bool { return chunk.Cold(r.storage.Source.Chunks) != nil }
 
 // readAhead tells the cursor where its span ends, so that it sends for nothing past that.
-func (r *Rows) readAhead(s *span) *tree.Ahead {
+func (r *Rows) readAhead(s *Span) *tree.Ahead {
 	ahead := r.cursor.ReadAhead(r.reverse)
 	if ahead != nil && s.box == nil {
 		s, past := *s, above
@@ -53,7 +53,7 @@ func (r *Rows) scoutIfDue(ctx *sql.Context) error {
 
 // scout prefetches what the next count entries lead to.
 func (r *Rows) scout(ctx *sql.Context, count int) error {
-	spans := r.spans[:min(count, len(r.spans))]
+	spans := r.Spans[:min(count, len(r.Spans))]
 	if len(spans) > 1 {
 		if err := prefetch(ctx, r.storage.Source.Chunks, spans, r.readFirst); err != nil {
 			return err
@@ -63,7 +63,7 @@ func (r *Rows) scout(ctx *sql.Context, count int) error {
 		return nil
 	}
 	scout := *r
-	scout.spans, scout.rowKey = slices.Clone(spans), nil
+	scout.Spans, scout.rowKey = slices.Clone(spans), nil
 	if r.cursor != nil {
 		scout.cursor = r.cursor.Clone()
 	}
@@ -76,8 +76,8 @@ func (r *Rows) scout(ctx *sql.Context, count int) error {
 			scout.finishSpan()
 		}
 	}
-	for len(entries) < count && len(scout.spans) > 0 {
-		entry, err := scout.nextEntry(ctx, &scout.spans[0])
+	for len(entries) < count && len(scout.Spans) > 0 {
+		entry, err := scout.nextEntry(ctx, &scout.Spans[0])
 		if err != nil {
 			return err
 		}
@@ -100,10 +100,10 @@ func InContext[T any](ctx *sql.Context, reads func(*sql.Context, T) error) chunk
 }
 
 // readFirst reads the first entry of a span, and leaves r as it is.
-func (r *Rows) readFirst(ctx *sql.Context, s span) error {
+func (r *Rows) readFirst(ctx *sql.Context, s Span) error {
 	scout := *r
-	scout.spans, scout.cursor = []span{s}, nil
-	_, err := scout.nextEntry(ctx, &scout.spans[0])
+	scout.Spans, scout.cursor = []Span{s}, nil
+	_, err := scout.nextEntry(ctx, &scout.Spans[0])
 	return err
 }
 
@@ -115,7 +115,7 @@ func (o *output) mayBeBlob() bool { return o.codec.Encoding.IsAddr() || o.codec.
 
 // readRow moves a scout to the row of an entry, and prefetches the large values that are wanted of it.
 func (r *Rows) readRow(ctx *sql.Context, entry layout.Row) (err error) {
-	if r.row, err = r.rowOf(ctx, entry); err != nil || !r.row.Exists() || !r.filter.Passes(r) {
+	if r.Stored, err = r.rowOf(ctx, entry); err != nil || !r.Stored.Exists() || !r.Filter.Passes(r) {
 		return err
 	}
 	var blobs []chunk.Addr
@@ -146,7 +146,7 @@ func (p *pieces) readAhead(ctx *sql.Context, first uint64) error {
 	}
 	cursor.Unaided()
 	scout := *p.read
-	scout.spans, scout.cursor = []span{p.span}, cursor
+	scout.Spans, scout.cursor = []Span{p.span}, cursor
 	p.read.scouting = min(max(4*p.read.scouting, firstScouting), maxScouting)
 	p.scouted = first + uint64(p.read.scouting)
 	return scout.scout(ctx, p.read.scouting)

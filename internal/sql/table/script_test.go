@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"os"
@@ -10,15 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 // eachScript runs the paragraphs of a file, each under the title on its first line.
-func eachScript(t *testing.T, path string, run func(f *fixture, steps []string)) {
+func eachScript(t *testing.T, path string, run func(f *tabletest.Fixture, steps []string)) {
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for script := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n\n") {
 		lines := strings.Split(script, "\n")
-		t.Run(strings.TrimPrefix(lines[0], "# "), func(t *testing.T) { run(newFixture(t), lines[1:]) })
+		t.Run(strings.TrimPrefix(lines[0], "# "), func(t *testing.T) { run(tabletest.New(t), lines[1:]) })
 	}
 }
 
@@ -29,62 +32,62 @@ func expect(t testing.TB, want, got, step string) {
 }
 
 // step runs "statement", which must succeed, or "statement => answer".
-func (s *session) step(line string) {
+func step(s *tabletest.Session, line string) {
 	if query, want, checked := strings.Cut(line, " =>"); checked {
-		expect(s.t, want, s.ask(query), line)
+		expect(s.T, want, s.Ask(query), line)
 	} else {
-		s.must(query)
+		s.Must(query)
 	}
 }
 
 // Each script runs as one transaction, and again with a commit after every statement. Both must give the same data.
 func TestStatements(t *testing.T) {
-	eachScript(t, "testdata/statements.txt", func(f *fixture, steps []string) {
-		s := f.open(chunk.Addr{})
+	eachScript(t, "testdata/statements.txt", func(f *tabletest.Fixture, steps []string) {
+		s := f.Open(chunk.Addr{})
 		for _, line := range steps {
-			s.step(line)
+			step(s, line)
 		}
-		f = newFixture(f.TB)
+		f = tabletest.New(f.TB)
 		var addr chunk.Addr
 		for _, line := range steps {
-			s := f.open(addr)
-			s.step(line)
-			addr = s.flush()
+			s := f.Open(addr)
+			step(s, line)
+			addr = s.MustFlush()
 		}
-		require.Equal(f, addr, s.flush())
+		require.Equal(f, addr, s.MustFlush())
 	})
 }
 
 // A line starts with its place: the base, ours or theirs; a mode to merge in, with the clashes expected; or the result.
 func TestMerges(t *testing.T) {
-	eachScript(t, "testdata/merges.txt", func(f *fixture, steps []string) {
+	eachScript(t, "testdata/merges.txt", func(f *tabletest.Fixture, steps []string) {
 		var base, ours, theirs, result chunk.Addr
 		for _, line := range steps {
-			switch place, step, _ := strings.Cut(line, ">"); place {
+			switch place, text, _ := strings.Cut(line, ">"); place {
 			case "base":
-				base = f.commit(base, step)
+				base = f.Commit(base, text)
 				ours, theirs = base, base
 			case "ours":
-				ours = f.commit(ours, step)
+				ours = f.Commit(ours, text)
 			case "theirs":
-				theirs = f.commit(theirs, step)
+				theirs = f.Commit(theirs, text)
 			case "result":
-				f.open(result).step(step)
+				step(f.Open(result), text)
 			default:
-				mode := map[string]MergeMode{"merge": MergeBranches, "replay": Replay}[place]
+				mode := map[string]merge.Mode{"merge": merge.MergeBranches, "replay": merge.Replay}[place]
 				var err error
-				result, err = RowChanges(nil).Merge(f.open(base).ctx, f.store, mode, base, ours, theirs)
-				mirrored, mirroredErr := RowChanges(nil).Merge(f.open(base).ctx, f.store, mode, base, theirs, ours)
-				if step == "" {
+				result, err = merge.RowChanges(nil).Merge(f.Open(base).Ctx, f.Store, mode, base, ours, theirs)
+				mirrored, mirroredErr := merge.RowChanges(nil).Merge(f.Open(base).Ctx, f.Store, mode, base, theirs, ours)
+				if text == "" {
 					require.NoError(f, err, line)
 					require.NoError(f, mirroredErr, line)
 					require.Equal(f, result, mirrored, "the result depends on which side is ours")
 					continue
 				}
-				var clash *ClashError
+				var clash *table.ClashError
 				require.ErrorAs(f, mirroredErr, &clash, line)
 				require.ErrorAs(f, err, &clash, line)
-				expect(f, step, clash.Error(), line)
+				expect(f, text, clash.Error(), line)
 			}
 		}
 	})

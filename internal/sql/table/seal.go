@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
 
@@ -16,12 +15,12 @@ import (
 // fewestSealedRows leaves the tables that cost next to nothing to check with the bytes that Dolt would give them.
 const fewestSealedRows = 2048
 
-func (c *contents) seal() (seal serial.Seal) {
-	if c.count < fewestSealedRows {
+func (c *Contents) seal() (seal serial.Seal) {
+	if c.Count < fewestSealedRows {
 		return 0
 	}
-	for i, m := range c.maps {
-		if m.IsSound(c.index(i)) && c.layout.InDoubt(c.index(i)) {
+	for i, m := range c.Maps {
+		if m.IsSound(c.Index(i)) && c.Layout.InDoubt(c.Index(i)) {
 			seal = seal.With(i)
 		}
 	}
@@ -29,67 +28,36 @@ func (c *contents) seal() (seal serial.Seal) {
 }
 
 // differOnlyInSeal compares two stored tables.
-func differOnlyInSeal(a, b *contents) bool {
+func differOnlyInSeal(a, b *Contents) bool {
 	sameTree := func(a, b edits.Map) bool {
 		_, same := a.EditsSince(b)
 		return same
 	}
-	return a.storedSeal != b.storedSeal && a.storedSchema == b.storedSchema && a.autoIncrement == b.autoIncrement &&
-		a.artifacts == b.artifacts && slices.EqualFunc(a.maps, b.maps, sameTree)
-}
-
-// AnyDiffers reports whether a chosen table differs between two root values in more than its seal.
-func AnyDiffers(ctx context.Context, store Store, from, to chunk.Addr, isChosen func(name string) bool) (bool, error) {
-	for name, err := range ChangedTables(ctx, store, from, to) {
-		if err != nil {
-			return false, err
-		} else if !isChosen(name) {
-			continue
-		}
-		switch d, err := DiffTable(ctx, store, from, to, name, name); {
-		case err != nil && !isBadDefinition(err):
-			return false, err
-		case err != nil || !sameContents(d.From.contents, d.To.contents):
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// SameRoots reports whether two root values differ in nothing but seals.
-func SameRoots(ctx context.Context, store Store, a, b chunk.Addr) (bool, error) {
-	if a == b {
-		return true, nil
-	}
-	first, second, err := openBoth(ctx, store, a, b)
-	if err != nil || first.foreignKeys != second.foreignKeys || first.collation != second.collation {
-		return false, err
-	}
-	differs, err := AnyDiffers(ctx, store, a, b, func(string) bool { return true })
-	return !differs && err == nil, err
+	return a.storedSeal != b.storedSeal && a.storedSchema == b.storedSchema && a.AutoIncrement == b.AutoIncrement &&
+		a.Artifacts == b.Artifacts && slices.EqualFunc(a.Maps, b.Maps, sameTree)
 }
 
 // unlessOnlySealed takes a table that has just been stored. It gives the one of the Root's base instead if only the seal
 // differs, so that writes which change nothing make no commit.
-func (r *Root) unlessOnlySealed(ctx context.Context, name string, stored *contents) (*contents, error) {
-	if stored.count < fewestSealedRows {
+func (r *Root) unlessOnlySealed(ctx context.Context, name string, stored *Contents) (*Contents, error) {
+	if stored.Count < fewestSealedRows {
 		return stored, nil
 	}
-	switch base, err := r.getFrom(ctx, r.base, name); {
-	case err != nil && !isBadDefinition(err):
+	switch base, err := r.GetFrom(ctx, r.Base, name); {
+	case err != nil && !IsBadDefinition(err):
 		return nil, err
-	case sameContents(base, stored):
+	case SameContents(base, stored):
 		return base, nil
 	}
 	return stored, nil
 }
 
 // heed marks the trees of a table that has just been loaded.
-func (c *contents) heed(seal serial.Seal) {
+func (c *Contents) heed(seal serial.Seal) {
 	c.storedSeal = seal
-	for i, m := range c.maps {
+	for i, m := range c.Maps {
 		if seal.Has(i) {
-			c.maps[i] = m.AsSound(c.index(i))
+			c.Maps[i] = m.AsSound(c.Index(i))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"context"
@@ -16,23 +16,25 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 // buildAllAhead is BuildAhead, however few the edits and however busy the cores.
-func (s *session) buildAllAhead(by *edits.Builders, from chunk.Getter) {
-	for name, table := range s.changed {
-		if table != nil && table.pending() > 0 {
-			s.set(name, table.builtAhead(by, tree.Source{Chunks: from, Cache: s.storage.Source.Cache}))
+func buildAllAhead(s *tabletest.Session, by *edits.Builders, from chunk.Getter) {
+	for name, table := range s.Changed {
+		if table != nil && table.Pending() > 0 {
+			s.Set(name, table.BuiltAhead(by, tree.Source{Chunks: from, Cache: s.Storage.Source.Cache}))
 		}
 	}
 }
 
-func tableOfManyLeaves(f *fixture) chunk.Addr {
-	s := f.open(chunk.Addr{})
-	s.must("CREATE TABLE t (id INT PRIMARY KEY, code INT UNIQUE, a INT, note VARCHAR(200), KEY (a))")
-	s.insert("t", 2000, func(i int) sql.Row { return sql.Row{int32(i), int32(i), int32(i % 50), strings.Repeat("n", 100)} })
-	return s.flush()
+func tableOfManyLeaves(f *tabletest.Fixture) chunk.Addr {
+	s := f.Open(chunk.Addr{})
+	s.Must("CREATE TABLE t (id INT PRIMARY KEY, code INT UNIQUE, a INT, note VARCHAR(200), KEY (a))")
+	s.Insert("t", 2000, func(i int) sql.Row { return sql.Row{int32(i), int32(i), int32(i % 50), strings.Repeat("n", 100)} })
+	return s.MustFlush()
 }
 
 // flakyReads lacks every chunk at times.
@@ -49,14 +51,14 @@ func (r *flakyReads) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 }
 
 // stagedIn gives the fixture's store a stage of its own, and a cache that is too small to hide a lack.
-func (f *fixture) stagedIn(stage *dolttest.Memory) *fixture {
+func stagedIn(f *tabletest.Fixture, stage *dolttest.Memory) *tabletest.Fixture {
 	staged := *f
-	staged.store.Cache, staged.store.EditMemory = NewCache(64<<10), 24<<10
-	staged.store.Writable = func() (chunk.ReadWriter, error) {
+	staged.Store.Cache, staged.Store.EditMemory = table.NewCache(64<<10), 24<<10
+	staged.Store.Writable = func() (chunk.ReadWriter, error) {
 		return struct {
 			chunk.Getter
 			chunk.Putter
-		}{chunk.Either(stage, f.chunks), stage}, nil
+		}{chunk.Either(stage, f.Chunks), stage}, nil
 	}
 	return &staged
 }
@@ -71,7 +73,7 @@ func requireWhole(t *testing.T, from chunk.Getter, root chunk.Addr) {
 }
 
 func TestTreesThatAreBuiltAheadChangeNoAnswerAndNoCommit(t *testing.T) {
-	f := newFixture(t)
+	f := tabletest.New(t)
 	base := tableOfManyLeaves(f)
 	// Each ? is one of a few values, and each # one of many.
 	statements := []string{
@@ -83,36 +85,36 @@ func TestTreesThatAreBuiltAheadChangeNoAnswerAndNoCommit(t *testing.T) {
 	blank := regexp.MustCompile(`[?#]`)
 	for seed := range uint64(25) {
 		random, stage := rand.New(rand.NewPCG(seed, 4)), dolttest.NewMemory()
-		plain, ahead := f.stagedIn(dolttest.NewMemory()).open(base), f.stagedIn(stage).open(base)
-		all := chunk.Either(stage, f.chunks)
+		plain, ahead := stagedIn(f, dolttest.NewMemory()).Open(base), stagedIn(f, stage).Open(base)
+		all := chunk.Either(stage, f.Chunks)
 		var by edits.Builders
 		flaky := &flakyReads{Getter: all}
-		saved := [...]Savepoint{plain.Savepoint(), ahead.Savepoint()}
+		saved := [...]table.Savepoint{plain.Savepoint(), ahead.Savepoint()}
 		for range 1 << random.IntN(7) {
 			query := blank.ReplaceAllStringFunc(statements[random.IntN(len(statements))], func(kind string) string {
 				return fmt.Sprint(random.IntN(map[string]int{"?": 4, "#": 2000}[kind]))
 			})
 			var answers [2]string
-			for i, s := range [...]*session{plain, ahead} {
+			for i, s := range [...]*tabletest.Session{plain, ahead} {
 				switch before := s.Savepoint(); query {
 				case "SAVE":
 					saved[i] = before
 				case "UNDO":
 					s.Rollback(saved[i])
 				default:
-					if answers[i] = s.ask(query); strings.HasPrefix(answers[i], "error") {
+					if answers[i] = s.Ask(query); strings.HasPrefix(answers[i], "error") {
 						s.Rollback(before)
 					}
 				}
 			}
 			require.Equal(t, answers[0], answers[1], "seed %d: %s", seed, query)
 			if random.IntN(4) > 0 {
-				ahead.buildAllAhead(&by, flaky)
+				buildAllAhead(ahead, &by, flaky)
 			}
 		}
-		root := ahead.flush()
+		root := ahead.MustFlush()
 		by.Stop()
-		require.Equal(t, plain.flush(), root, "seed %d", seed)
+		require.Equal(t, plain.MustFlush(), root, "seed %d", seed)
 		requireWhole(t, all, root)
 	}
 }
@@ -128,26 +130,26 @@ func (c *countedReads) Get(ctx context.Context, addr chunk.Addr) ([]byte, error)
 }
 
 func TestACommitBuildsOnlyWhatWasNotBuiltAhead(t *testing.T) {
-	f := newFixture(t)
-	base, counted := tableOfManyLeaves(f), &countedReads{ReadWriter: f.chunks}
-	f.store.Cache, f.store.Writable = NewCache(16<<10), func() (chunk.ReadWriter, error) { return counted, nil }
-	readsOfCommit := func(between func(*session)) int64 {
-		s := f.open(base)
+	f := tabletest.New(t)
+	base, counted := tableOfManyLeaves(f), &countedReads{ReadWriter: f.Chunks}
+	f.Store.Cache, f.Store.Writable = table.NewCache(16<<10), func() (chunk.ReadWriter, error) { return counted, nil }
+	readsOfCommit := func(between func(*tabletest.Session)) int64 {
+		s := f.Open(base)
 		for first := range 3 {
 			var ids []string
 			for id := first; id < 2000; id += 20 {
 				ids = append(ids, fmt.Sprint(id))
 			}
-			s.must("UPDATE t SET note = 'changed' WHERE id IN (" + strings.Join(ids, ",") + ")")
+			s.Must("UPDATE t SET note = 'changed' WHERE id IN (" + strings.Join(ids, ",") + ")")
 			between(s)
 		}
-		s.must("DELETE FROM t WHERE id = 77")
+		s.Must("DELETE FROM t WHERE id = 77")
 		before := counted.reads.Load()
-		s.flush()
+		s.MustFlush()
 		return counted.reads.Load() - before
 	}
 	var by edits.Builders
 	defer by.Stop()
-	plain, ahead := readsOfCommit(func(*session) {}), readsOfCommit(func(s *session) { s.buildAllAhead(&by, f.chunks) })
+	plain, ahead := readsOfCommit(func(*tabletest.Session) {}), readsOfCommit(func(s *tabletest.Session) { buildAllAhead(s, &by, f.Chunks) })
 	require.Less(t, ahead, plain/3)
 }

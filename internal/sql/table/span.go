@@ -10,9 +10,9 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 )
 
-// span is a set of an index's keys: an interval for each of their leading fields.
-type span struct {
-	fields []interval
+// Span is a set of an index's keys: an interval for each of their leading fields.
+type Span struct {
+	fields []Interval
 	// contiguous is how many of the intervals decide where the span starts and ends. The others only filter.
 	contiguous int
 	// box, if not nil, selects the cells of a spatial index instead.
@@ -25,24 +25,24 @@ type span struct {
 	spellings [][][]byte
 	// entries is the tree to read, once prepare has chosen it. Most spans need no choice.
 	entries *tree.Tree
-	// key is room for onlyKey.
+	// key is room for OnlyKey.
 	key tuple.Tuple
 }
 
-// interval is a range of one field's values.
-type interval struct {
-	order     tuple.FieldOrder
-	low, high edge
-	// runes, if not negative, is how much of a text field to compare.
-	runes int
+// Interval is a range of one field's values.
+type Interval struct {
+	Order     tuple.FieldOrder
+	Low, High Edge
+	// Runes, if not negative, is how much of a text field to compare.
+	Runes int
 	// texts, if not nil, says that the interval has been widened from this one, which a text must also lie in.
 	texts *textInterval
 }
 
-// edge is an end of an interval. The zero edge is open; one that is set with no field is NULL.
-type edge struct {
-	field          []byte
-	set, inclusive bool
+// Edge is an end of an interval. The zero edge is open; one that is set with no field is NULL.
+type Edge struct {
+	Field          []byte
+	Set, Inclusive bool
 }
 
 // Where a key lies relative to a span or an interval.
@@ -52,17 +52,17 @@ const (
 	above  = 1
 )
 
-func (iv *interval) locate(field []byte) int {
-	if iv.runes >= 0 {
-		field = leadingRunes(field, iv.runes)
+func (iv *Interval) locate(field []byte) int {
+	if iv.Runes >= 0 {
+		field = leadingRunes(field, iv.Runes)
 	}
-	if iv.low.set {
-		if order := iv.order.Compare(field, iv.low.field); order < 0 || order == 0 && !iv.low.inclusive {
+	if iv.Low.Set {
+		if order := iv.Order.Compare(field, iv.Low.Field); order < 0 || order == 0 && !iv.Low.Inclusive {
 			return below
 		}
 	}
-	if iv.high.set {
-		if order := iv.order.Compare(field, iv.high.field); order > 0 || order == 0 && !iv.high.inclusive {
+	if iv.High.Set {
+		if order := iv.Order.Compare(field, iv.High.Field); order > 0 || order == 0 && !iv.High.Inclusive {
 			return above
 		}
 	}
@@ -82,20 +82,21 @@ func leadingRunes(field []byte, runes int) []byte {
 	return field[:end+1]
 }
 
-func (iv *interval) isPoint() bool {
-	return iv.runes < 0 && iv.low.inclusive && iv.high.inclusive && iv.order.Compare(iv.low.field, iv.high.field) == 0
+func (iv *Interval) isPoint() bool {
+	return iv.Runes < 0 && iv.Low.Inclusive && iv.High.Inclusive && iv.Order.Compare(iv.Low.Field, iv.High.Field) == 0
 }
 
-func newSpan(fields []interval) span {
+// NewSpan takes an interval for each leading field of an index.
+func NewSpan(fields []Interval) Span {
 	points := 0
 	for points < len(fields) && fields[points].isPoint() {
 		points++
 	}
-	return span{fields: fields, contiguous: min(points+1, len(fields))}
+	return Span{fields: fields, contiguous: min(points+1, len(fields))}
 }
 
 // locate is inside for all keys from the span's first to its last.
-func (s *span) locate(key tuple.Tuple) int {
+func (s *Span) locate(key tuple.Tuple) int {
 	for i := range s.fields[:s.contiguous] {
 		if where := s.fields[i].locate(key.Field(i)); where != inside {
 			return where
@@ -105,7 +106,7 @@ func (s *span) locate(key tuple.Tuple) int {
 }
 
 // admits finishes the test of a key that locate found inside.
-func (s *span) admits(key tuple.Tuple) bool {
+func (s *Span) admits(key tuple.Tuple) bool {
 	for i := range s.fields {
 		iv := &s.fields[i]
 		if i >= s.contiguous && iv.locate(key.Field(i)) != inside ||
@@ -116,14 +117,14 @@ func (s *span) admits(key tuple.Tuple) bool {
 	return true
 }
 
-// onlyKey returns the key that the span consists of, if it fixes all of the count fields; otherwise nil.
-func (s *span) onlyKey(count int) tuple.Tuple {
+// OnlyKey returns the key that the span consists of, if it fixes all of the count fields; otherwise nil.
+func (s *Span) OnlyKey(count int) tuple.Tuple {
 	if count == 0 || s.spelt > 0 || s.contiguous != count || !s.fields[count-1].isPoint() {
 		return nil
 	}
 	fields := make([][]byte, 0, 4)
 	for _, iv := range s.fields {
-		fields = append(fields, iv.low.field)
+		fields = append(fields, iv.Low.Field)
 	}
 	size := tuple.Size(fields)
 	if size > tuple.MaxSize {

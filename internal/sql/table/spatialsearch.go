@@ -58,36 +58,36 @@ func areaOf(ranges []sql.MySQLRange) (area geometry.Area, ok bool) {
 }
 
 // spansOver returns the spans that have an area's shapes, and their map: the spatial index at position, or the rows.
-func (t *Table) spansOver(ctx *sql.Context, table *contents, position int, area geometry.Area, search *cellSearch) (int, []span, error) {
-	index := table.index(position)
+func (t *Table) spansOver(ctx *sql.Context, table *Contents, position int, area geometry.Area, search *cellSearch) (int, []Span, error) {
+	index := table.Index(position)
 	switch {
 	case area.Everywhere || !index.Searchable:
-		return 0, []span{{}}, nil
+		return 0, []Span{{}}, nil
 	case area.Boxes == nil:
 		return position, nil, nil
 	}
 	if other, err := t.isInOtherSystem(ctx, table, index.Declared[0], area.SRID); other || err != nil {
-		return 0, []span{{}}, err
+		return 0, []Span{{}}, err
 	}
 	search.reset()
-	search.area, search.boxes = area, t.root.store.Cache.boxes
-	return position, []span{{box: search}}, nil
+	search.area, search.boxes = area, t.Root.Store.Cache.boxes
+	return position, []Span{{box: search}}, nil
 }
 
 // isInOtherSystem lets the first row stand for a column that declares no SRID. A search in the wrong system must fail
 // as a scan does, rather than find nothing.
-func (t *Table) isInOtherSystem(ctx *sql.Context, table *contents, position int, srid uint32) (bool, error) {
-	column := &table.layout.Columns[position]
+func (t *Table) isInOtherSystem(ctx *sql.Context, table *Contents, position int, srid uint32) (bool, error) {
+	column := &table.Layout.Columns[position]
 	if typed, ok := column.Codec.Type.(sql.SpatialColumnType); !ok || column.Virtual {
 		return false, nil
 	} else if _, declared := typed.GetSpatialTypeSRID(); declared {
 		return false, nil
 	}
-	rows := t.glance(table, 0, span{})
+	rows := t.glance(table, 0, Span{})
 	if found, err := rows.Advance(ctx); !found {
 		return true, err // any rows are pending, and so few
 	}
-	value, err := column.Codec.Decode(ctx, rows.storage, rows.row.At(column.Place))
+	value, err := column.Codec.Decode(ctx, rows.storage, rows.Stored.At(column.Place))
 	shape, ok := value.(types.GeometryValue)
 	return ok && shape.GetSRID() != srid, err
 }
@@ -97,7 +97,7 @@ func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
 	for r.cursor.Valid() {
 		field := tuple.Tuple(r.cursor.Key()).Field(0)
 		if len(field) != len(tuple.Cell{}) || field[0] > tuple.TopLevel {
-			return fmt.Errorf("%w: index %s has an entry without a cell", tuple.ErrMalformed, r.index.Name)
+			return fmt.Errorf("%w: index %s has an entry without a cell", tuple.ErrMalformed, r.Index.Name)
 		}
 		next := box.next(tuple.Cell(field))
 		if next == tuple.Cell(field) {
@@ -112,14 +112,14 @@ func (r *Rows) skipToBox(ctx *sql.Context, box *cellSearch) error {
 }
 
 // entriesOver is RowsIn for a spatial index. It has to pass each entry, so it gives up where a scan would be as good.
-func (t *Table) entriesOver(ctx *sql.Context, table *contents, position int, area geometry.Area) (float64, bool) {
+func (t *Table) entriesOver(ctx *sql.Context, table *Contents, position int, area geometry.Area) (float64, bool) {
 	const fewEntries, rowsPerLookup = 32, 16
 	if area.Everywhere {
 		return 0, false
 	}
-	rows := t.glance(table, position, span{box: &cellSearch{area: area}})
-	for count := range max(fewEntries, table.count/rowsPerLookup) {
-		if entry, err := rows.nextEntry(ctx, &rows.spans[0]); !entry.Exists() {
+	rows := t.glance(table, position, Span{box: &cellSearch{area: area}})
+	for count := range max(fewEntries, table.Count/rowsPerLookup) {
+		if entry, err := rows.nextEntry(ctx, &rows.Spans[0]); !entry.Exists() {
 			return float64(count), err == nil
 		}
 	}
@@ -127,8 +127,8 @@ func (t *Table) entriesOver(ctx *sql.Context, table *contents, position int, are
 }
 
 // glance is a read that only helps to choose another. It sees no pending edits, and no transaction protects it.
-func (t *Table) glance(table *contents, position int, s span) *Rows {
+func (t *Table) glance(table *Contents, position int, s Span) *Rows {
 	return &Rows{
-		storage: &t.root.storage, table: table, position: position, index: table.index(position), spans: []span{s},
+		storage: &t.Root.Storage, table: table, position: position, Index: table.Index(position), Spans: []Span{s},
 	}
 }

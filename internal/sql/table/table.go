@@ -17,19 +17,19 @@ import (
 
 // Table is one table of a Root, for the engine and for direct reads. It always reads the Root's present version.
 type Table struct {
-	root           *Root
+	Root           *Root
 	database, name string
 	// layout is the one last seen. Describing the table cannot fail, even once it is dropped.
 	layout *layout.Layout
-	// projection is nil for all columns.
-	projection []string
-	filter     pushdown.Filter
-	// shortcut is nil except in a copy for one read: see withShortcut.
-	shortcut pushdown.Shortcut
-	// backwards turns every read round: see readExtremeOnly.
-	backwards bool
-	// unread are the columns that read as NULL: see leaveBlobsUnread.
-	unread []int
+	// Projection is nil for all columns.
+	Projection []string
+	Filter     pushdown.Filter
+	// Shortcut is nil except in a copy for one read: see withShortcut.
+	Shortcut pushdown.Shortcut
+	// Backwards turns every read round: see readExtremeOnly.
+	Backwards bool
+	// Unread are the columns that read as NULL: see leaveBlobsUnread.
+	Unread []int
 	// hidesForeignKeys keeps them from the planner: see HideForeignKeys.
 	hidesForeignKeys bool
 	// hiddenIndexes are kept from the planner.
@@ -40,7 +40,7 @@ type Table struct {
 	rewritten bool
 
 	schema   sql.Schema
-	schemaOf *layout.Layout
+	SchemaOf *layout.Layout
 }
 
 var _ interface {
@@ -68,9 +68,9 @@ var _ interface {
 	sql.TargetRowSizeAlterableTable
 } = (*Table)(nil)
 
-// current returns the table's present version.
-func (t *Table) current(ctx *sql.Context) (*contents, error) {
-	table, err := t.root.get(ctx, t.name)
+// Current returns the table's present version.
+func (t *Table) Current(ctx *sql.Context) (*Contents, error) {
+	table, err := t.Root.Get(ctx, t.name)
 	if err != nil {
 		return nil, err
 	} else if table == nil {
@@ -79,9 +79,10 @@ func (t *Table) current(ctx *sql.Context) (*contents, error) {
 	return table, nil
 }
 
-func (t *Table) currentLayout() *layout.Layout {
-	if table := t.root.changed[t.name]; table != nil && table.layout != t.layout {
-		t.layout = table.layout
+// CurrentLayout is that of the present version, or the last one seen if the table has been dropped.
+func (t *Table) CurrentLayout() *layout.Layout {
+	if table := t.Root.Changed[t.name]; table != nil && table.Layout != t.layout {
+		t.layout = table.Layout
 	}
 	return t.layout
 }
@@ -92,17 +93,17 @@ func (t *Table) Name() string { return t.name }
 func (t *Table) String() string { return t.name }
 
 // Collation implements sql.Table.
-func (t *Table) Collation() sql.CollationID { return t.currentLayout().Collation() }
+func (t *Table) Collation() sql.CollationID { return t.CurrentLayout().Collation() }
 
 // Comment implements sql.CommentedTable.
-func (t *Table) Comment() string { return t.currentLayout().Message.Comment }
+func (t *Table) Comment() string { return t.CurrentLayout().Message.Comment }
 
 // Schema implements sql.Table.
 func (t *Table) Schema(ctx *sql.Context) sql.Schema {
-	l := t.currentLayout()
-	if isShowing(ctx) && t.projection == nil {
+	l := t.CurrentLayout()
+	if isShowing(ctx) && t.Projection == nil {
 		return t.shownSchema(ctx, l)
-	} else if t.schemaOf == l {
+	} else if t.SchemaOf == l {
 		return layout.InSessionZone(ctx, t.schema)
 	}
 	schema := l.Schema(t.database, t.name)
@@ -116,13 +117,13 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 			column.DatabaseSource = ""
 		}
 	}
-	for _, position := range t.unread {
+	for _, position := range t.Unread {
 		schema[position].Nullable = true
 	}
-	if t.projection != nil {
-		schema = project(schema, t.projection)
+	if t.Projection != nil {
+		schema = project(schema, t.Projection)
 	}
-	t.schema, t.schemaOf = slices.Clip(schema), l
+	t.schema, t.SchemaOf = slices.Clip(schema), l
 	return layout.InSessionZone(ctx, t.schema)
 }
 
@@ -146,7 +147,7 @@ func project(schema sql.Schema, names []string) sql.Schema {
 
 // PrimaryKeySchema implements sql.PrimaryKeyTable.
 func (t *Table) PrimaryKeySchema(ctx *sql.Context) sql.PrimaryKeySchema {
-	l := t.currentLayout()
+	l := t.CurrentLayout()
 	schema := layout.InSessionZone(ctx, l.Schema(t.database, t.name))
 	return sql.NewPrimaryKeySchema(schema, slices.Clone(l.Primary.Declared)...)
 }
@@ -154,20 +155,20 @@ func (t *Table) PrimaryKeySchema(ctx *sql.Context) sql.PrimaryKeySchema {
 // WithProjections implements sql.ProjectedTable.
 func (t *Table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
 	projected := *t
-	projected.projection, projected.schemaOf = append([]string{}, names...), nil
+	projected.Projection, projected.SchemaOf = append([]string{}, names...), nil
 	return &projected, nil
 }
 
 // Projections implements sql.ProjectedTable.
-func (t *Table) Projections() []string { return t.projection }
+func (t *Table) Projections() []string { return t.Projection }
 
 // columns returns the positions of the projected columns.
 func (t *Table) columns(l *layout.Layout) ([]int, error) {
-	if t.projection == nil {
-		return allColumns(l), nil
+	if t.Projection == nil {
+		return AllColumns(l), nil
 	}
-	positions := make([]int, len(t.projection))
-	for i, name := range t.projection {
+	positions := make([]int, len(t.Projection))
+	for i, name := range t.Projection {
 		if positions[i] = l.ColumnByName(name); positions[i] < 0 {
 			return nil, sql.ErrTableColumnNotFound.New(t.name, name)
 		}
@@ -175,7 +176,8 @@ func (t *Table) columns(l *layout.Layout) ([]int, error) {
 	return positions, nil
 }
 
-func allColumns(l *layout.Layout) []int {
+// AllColumns lists every position.
+func AllColumns(l *layout.Layout) []int {
 	positions := make([]int, len(l.Columns))
 	for i := range positions {
 		positions[i] = i
@@ -186,23 +188,23 @@ func allColumns(l *layout.Layout) []int {
 // RowCount implements sql.StatisticsTable. A keyless table counts equal rows once. A protected read must not
 // take the count for its answer, which would leave nothing in the footprint.
 func (t *Table) RowCount(ctx *sql.Context) (count uint64, exact bool, err error) {
-	table, err := t.current(ctx)
+	table, err := t.Current(ctx)
 	if err != nil {
 		return 0, false, err
 	}
-	return table.count, !table.layout.Keyless && t.root.readMode() == SnapshotReads, nil
+	return table.Count, !table.Layout.Keyless && t.Root.ReadMode() == SnapshotReads, nil
 }
 
 // DataLength implements sql.StatisticsTable, with a guess.
 func (t *Table) DataLength(ctx *sql.Context) (uint64, error) {
 	const bytesPerValue = 16
 	count, _, err := t.RowCount(ctx)
-	return count * bytesPerValue * uint64(len(t.currentLayout().Columns)), err
+	return count * bytesPerValue * uint64(len(t.CurrentLayout().Columns)), err
 }
 
 // GetChecks implements sql.CheckTable.
 func (t *Table) GetChecks(ctx *sql.Context) (checks []sql.CheckDefinition, err error) {
-	l := t.currentLayout()
+	l := t.CurrentLayout()
 	for _, check := range l.Message.Checks {
 		checks = append(checks, sql.CheckDefinition{
 			Name: check.Name, CheckExpression: t.asShown(ctx, l, storedExpression{text: check.Expression}),
@@ -247,3 +249,6 @@ func (p *partition) Next(*sql.Context) (sql.Partition, error) {
 }
 
 func (p *partition) Close(*sql.Context) error { return nil }
+
+// IsSameAs holds for the same table of the same revision.
+func (t *Table) IsSameAs(other *Table) bool { return t.Root == other.Root && t.name == other.name }

@@ -21,46 +21,46 @@ import (
 //
 // A text among the leading points stands for its spellings, after each of which the next field still narrows the
 // search. A range of texts after those points gives several spans. Any later field only filters.
-func widenedSpans(index *layout.Index, fields []interval) (spans []span) {
+func widenedSpans(index *layout.Index, fields []Interval) (spans []Span) {
 	leading, spelt, stretched := true, 0, 0
 	var stretches []textorder.Stretch
 	for i, field := range index.Fields[:len(fields)] {
 		iv := &fields[i]
 		order, differs := edits.TextOrder(field)
-		if !differs || iv.low.field == nil && iv.high.field == nil {
+		if !differs || iv.Low.Field == nil && iv.High.Field == nil {
 			if field.Prefix > 0 {
 				iv.widenToPrefix(field)
 			}
 			leading = leading && iv.isPoint()
 			continue
 		}
-		exact, depth := &textInterval{order, iv.low, iv.high}, field.Prefix/utf8.UTFMax
+		exact, depth := &textInterval{order, iv.Low, iv.High}, field.Prefix/utf8.UTFMax
 		if field.Prefix == 0 { // or else the rows are tested instead
 			iv.texts, depth = exact, math.MaxInt
 		}
 		switch {
 		case leading && field.Prefix == 0 && exact.isPoint():
-			iv.low = textEdge(order.Plain(iv.low.text()))
-			iv.high, spelt = iv.low, i+1
+			iv.Low = textEdge(order.Plain(iv.Low.text()))
+			iv.High, spelt = iv.Low, i+1
 			continue
-		case leading && (iv.high.field != nil || !iv.high.set):
+		case leading && (iv.High.Field != nil || !iv.High.Set):
 			stretches, stretched = order.Stretches(exact.stretch(), depth), i
 		}
 		leading = false
 		iv.widenToAllTexts()
 	}
 	if stretches == nil {
-		spans = append(spans, newSpan(fields))
+		spans = append(spans, NewSpan(fields))
 	}
 	for i, stretch := range stretches {
 		narrow := slices.Clone(fields)
 		if i > 0 || stretch.Low != "" { // the first stretch keeps any NULLs
-			narrow[stretched].low = textEdge(stretch.Low)
+			narrow[stretched].Low = textEdge(stretch.Low)
 		}
 		if !stretch.Endless {
-			narrow[stretched].high = textEdge(stretch.High)
+			narrow[stretched].High = textEdge(stretch.High)
 		}
-		spans = append(spans, span{fields: narrow, contiguous: stretched + 1})
+		spans = append(spans, Span{fields: narrow, contiguous: stretched + 1})
 	}
 	for i := range spans {
 		spans[i].spelt = spelt
@@ -69,28 +69,28 @@ func widenedSpans(index *layout.Index, fields []interval) (spans []span) {
 }
 
 // widenToAllTexts keeps only what an interval says of NULL.
-func (iv *interval) widenToAllTexts() {
-	if iv.low.field != nil {
-		iv.low = edge{set: true}
+func (iv *Interval) widenToAllTexts() {
+	if iv.Low.Field != nil {
+		iv.Low = Edge{Set: true}
 	}
-	if iv.high.field != nil {
-		iv.high = edge{}
+	if iv.High.Field != nil {
+		iv.High = Edge{}
 	}
 }
 
 // textInterval is a range of texts in SQL's order.
 type textInterval struct {
 	order     textorder.Order
-	low, high edge
+	low, high Edge
 }
 
 func (t *textInterval) isPoint() bool {
-	return t.low.field != nil && t.high.field != nil && t.low.inclusive && t.high.inclusive &&
+	return t.low.Field != nil && t.high.Field != nil && t.low.Inclusive && t.high.Inclusive &&
 		t.order.Compare(t.low.text(), t.high.text()) == 0
 }
 
 func (t *textInterval) stretch() textorder.Stretch {
-	return textorder.Stretch{Low: t.low.text(), High: t.high.text(), Endless: t.high.field == nil}
+	return textorder.Stretch{Low: t.low.text(), High: t.high.text(), Endless: t.high.Field == nil}
 }
 
 // holds is true for NULL, which the widened interval has judged.
@@ -98,37 +98,37 @@ func (t *textInterval) holds(field []byte) bool {
 	if field == nil {
 		return true
 	}
-	text := edge{field: field}.text()
-	within := func(e edge, side int) bool {
-		if e.field == nil {
+	text := Edge{Field: field}.text()
+	within := func(e Edge, side int) bool {
+		if e.Field == nil {
 			return true
 		}
 		order := t.order.Compare(text, e.text())
-		return order == side || order == 0 && e.inclusive
+		return order == side || order == 0 && e.Inclusive
 	}
 	return within(t.low, above) && within(t.high, below)
 }
 
 // needsPreparing reports whether the first span depends on how the index spells or orders texts.
 func (r *Rows) needsPreparing() bool {
-	s, agreed := &r.spans[0], r.index.AgreedFields
+	s, agreed := &r.Spans[0], r.Index.AgreedFields
 	// A partial read counts on having passed only lower keys.
-	return s.entries == nil && (s.spelt > 0 || s.contiguous > agreed || r.partial != nil && agreed < len(r.index.Fields))
+	return s.entries == nil && (s.spelt > 0 || s.contiguous > agreed || r.partial != nil && agreed < len(r.Index.Fields))
 }
 
 // prepare gives the first span a tree that is in order, and the spellings that it has of the span's leading points.
 func (r *Rows) prepare(ctx *sql.Context) error {
-	s := &r.spans[0]
-	entries, err := r.table.maps[r.position].Sorted(ctx, r.storage, r.index)
+	s := &r.Spans[0]
+	entries, err := r.table.Maps[r.position].Sorted(ctx, r.storage, r.Index)
 	if err != nil {
 		return err
 	}
 	if s.spelt > 0 {
 		points := make([][]byte, s.spelt)
 		for i := range points {
-			points[i] = s.fields[i].low.field
+			points[i] = s.fields[i].Low.Field
 		}
-		spellings, err := edits.Twins(ctx, entries, r.index, points)
+		spellings, err := edits.Twins(ctx, entries, r.Index, points)
 		if err != nil {
 			return err
 		}
@@ -140,24 +140,24 @@ func (r *Rows) prepare(ctx *sql.Context) error {
 }
 
 // treeOf returns the tree in which to read a span.
-func (r *Rows) treeOf(ctx *sql.Context, s *span) (tree.Tree, error) {
+func (r *Rows) treeOf(ctx *sql.Context, s *Span) (tree.Tree, error) {
 	if s.entries != nil {
 		return *s.entries, nil
 	}
-	return r.table.maps[r.position].Tree(ctx, r.storage, r.index)
+	return r.table.Maps[r.position].Tree(ctx, r.storage, r.Index)
 }
 
 // nextSpelling leaves the intervals as they are for the span's copies.
-func (s *span) nextSpelling() {
+func (s *Span) nextSpelling() {
 	s.fields = slices.Clone(s.fields)
 	for i, field := range s.spellings[0] {
-		s.fields[i].low.field, s.fields[i].high.field = field, field
+		s.fields[i].Low.Field, s.fields[i].High.Field = field, field
 	}
 	s.spellings, s.key = s.spellings[1:], nil
 }
 
-func (e edge) text() string { return string(e.field[:max(len(e.field)-1, 0)]) }
+func (e Edge) text() string { return string(e.Field[:max(len(e.Field)-1, 0)]) }
 
-func textEdge(text string) edge {
-	return edge{field: append([]byte(text), 0), set: true, inclusive: true}
+func textEdge(text string) Edge {
+	return Edge{Field: append([]byte(text), 0), Set: true, Inclusive: true}
 }

@@ -14,7 +14,7 @@ import (
 
 // refuseLookAlike is for a new key that the stored order takes for an old one, although SQL does not. Under unicode_ci
 // it gives a combining accent the weight of a space, and under a Danish collation it takes 'aá' for 'aa', which is 'å'.
-func (w *writer) refuseLookAlike(ctx *sql.Context, entries *edits.Writer, index *layout.Index, key, stored tuple.Tuple) error {
+func (w *Writer) refuseLookAlike(ctx *sql.Context, entries *edits.Writer, index *layout.Index, key, stored tuple.Tuple) error {
 	if index.HasPrefix || !index.ConflatesUnequals && (index.ScattersEquals || !edits.MayHaveTwins(index)) {
 		return nil
 	}
@@ -23,21 +23,21 @@ func (w *writer) refuseLookAlike(ctx *sql.Context, entries *edits.Writer, index 
 	}
 	if index.ConflatesUnequals {
 		return hook.Unsupported("key %s of %s has another collation than its expression, and cannot tell this text from "+
-			"another row's; drop the key and make it again", index.Name, w.name)
+			"another row's; drop the key and make it again", index.Name, w.Name)
 	}
 	return hook.Unsupported(
 		"key %s of %s cannot tell this text from another row's, which differs only by an accent or a "+
 			"control character; store texts in NFC, or use utf8mb4_0900_ai_ci",
 		index.Name,
-		w.name,
+		w.Name,
 	)
 }
 
-// refuseTwinned is for a row that a REPLACE would remove. If it has a twin, that would be in the way next.
-func (w *writer) refuseTwinned(ctx *sql.Context, values sql.Row) error {
-	l := w.table.layout
-	for _, ix := range append([]*indexWriter{{Writer: w.rows, index: l.Primary}}, w.indexes...) {
-		if !ix.index.Unique || !edits.MayHaveTwins(ix.index) {
+// RefuseTwinned is for a row that a REPLACE would remove. If it has a twin, that would be in the way next.
+func (w *Writer) RefuseTwinned(ctx *sql.Context, values sql.Row) error {
+	l := w.Table.Layout
+	for _, ix := range append([]*IndexWriter{{Writer: w.Rows, Index: l.Primary}}, w.Indexes...) {
+		if !ix.Index.Unique || !edits.MayHaveTwins(ix.Index) {
 			continue
 		}
 		row, err := w.stored(ctx, values)
@@ -45,10 +45,10 @@ func (w *writer) refuseTwinned(ctx *sql.Context, values sql.Row) error {
 			return err
 		}
 		key := row.Key
-		if !ix.index.Primary {
-			if key, err = w.coder.IndexKey(ctx, ix.index, row, nil); err != nil {
+		if !ix.Index.Primary {
+			if key, err = w.Coder.IndexKey(ctx, ix.Index, row, nil); err != nil {
 				return err
-			} else if ix.index.HasNull(key) {
+			} else if ix.Index.HasNull(key) {
 				continue
 			}
 		}
@@ -56,7 +56,7 @@ func (w *writer) refuseTwinned(ctx *sql.Context, values sql.Row) error {
 			return err
 		} else if twin.Exists() {
 			return hook.Unsupported("REPLACE would remove two rows of %s that are spelt differently and equal under "+
-				"key %s; UPDATE the one that is meant", w.name, ix.index.Name)
+				"key %s; UPDATE the one that is meant", w.Name, ix.Index.Name)
 		}
 	}
 	return nil

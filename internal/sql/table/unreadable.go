@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 )
 
 // Unreadable stands for a table whose definition cannot be used, such as one that a merge in Dolt has left with a
@@ -20,15 +21,16 @@ var _ sql.Table = Unreadable{}
 
 // FindUnreadable reports whether a table exists and cannot be read.
 func (r *Root) FindUnreadable(ctx *sql.Context, name string) (_ Unreadable, found bool) {
-	stored, table, err := r.find(ctx, name)
+	stored, table, err := r.Find(ctx, name)
 	if table != nil {
-		err = newCoder(table.layout, stored, nil).CheckExpressions(ctx)
+		err = coding.NewCoder(table.Layout, stored, nil).CheckExpressions(ctx)
 		return Unreadable{stored, err}, err != nil
 	}
-	return Unreadable{stored, err}, isBadDefinition(err)
+	return Unreadable{stored, err}, IsBadDefinition(err)
 }
 
-func isBadDefinition(err error) bool {
+// IsBadDefinition reports a stored message that is malformed, or of a kind that is not supported.
+func IsBadDefinition(err error) bool {
 	return errors.Is(err, serial.ErrUnsupported) || errors.Is(err, serial.ErrMalformed)
 }
 

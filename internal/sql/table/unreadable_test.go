@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"testing"
@@ -7,26 +7,28 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 func TestATableOfAnUnknownTypeCanBeDropped(t *testing.T) {
-	f := newFixture(t)
-	s := f.open(f.commit(chunk.Addr{}, "CREATE TABLE t (id INT PRIMARY KEY)", "CREATE TABLE u (id INT)"))
-	_, table, err := s.find(s.ctx, "t")
+	f := tabletest.New(t)
+	s := f.Open(f.Commit(chunk.Addr{}, "CREATE TABLE t (id INT PRIMARY KEY)", "CREATE TABLE u (id INT)"))
+	_, contents, err := s.Find(s.Ctx, "t")
 	require.NoError(t, err)
-	message, err := serial.DecodeSchema(table.layout.Bytes)
+	message, err := serial.DecodeSchema(contents.Layout.Bytes)
 	require.NoError(t, err)
 	message.Columns[0].SQLType = "hologram"
-	spoiled := *table.layout
+	spoiled := *contents.Layout
 	spoiled.Bytes = message.Encode()
 	spoiled.Addr = serial.Format{}.Hash(spoiled.Bytes)
-	require.NoError(t, s.makeWritable())
-	s.set("t", emptyContents(&spoiled))
-	addr := s.flush()
+	require.NoError(t, s.MakeWritable())
+	s.Set("t", table.EmptyContents(&spoiled))
+	addr := s.MustFlush()
 
-	f.store.Cache = NewCache(1 << 20)
-	s = f.open(addr)
-	require.Contains(t, s.ask("SELECT * FROM t"), "hologram")
-	require.NoError(t, s.DropTable(s.ctx, "T"))
-	require.Equal(t, "u", f.open(s.flush()).ask("SHOW TABLES"))
+	f.Store.Cache = table.NewCache(1 << 20)
+	s = f.Open(addr)
+	require.Contains(t, s.Ask("SELECT * FROM t"), "hologram")
+	require.NoError(t, s.DropTable(s.Ctx, "T"))
+	require.Equal(t, "u", f.Open(s.MustFlush()).Ask("SHOW TABLES"))
 }

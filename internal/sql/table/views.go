@@ -17,7 +17,7 @@ import (
 
 // Dolt keeps the definitions of views, triggers and events as rows of one table.
 const (
-	fragmentTable   = "dolt_schemas"
+	FragmentTable   = "dolt_schemas"
 	viewFragment    = "view"
 	triggerFragment = "trigger"
 	eventFragment   = "event"
@@ -56,7 +56,7 @@ func fragmentLayout(ctx *sql.Context) (*layout.Layout, error) {
 
 // fragments lists the definitions of one kind; with a name, only that one.
 func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error) {
-	table, err := r.get(ctx, fragmentTable)
+	table, err := r.Get(ctx, FragmentTable)
 	if table == nil {
 		return nil, err
 	}
@@ -64,28 +64,28 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 	if name == "" {
 		equal = equal[:1]
 	}
-	query := Query{Columns: allColumns(table.layout)}
-	if key := table.layout.Primary.Declared; len(key) == 2 && table.layout.Columns[key[0]].Name == "type" {
+	query := Query{Columns: AllColumns(table.Layout)}
+	if key := table.Layout.Primary.Declared; len(key) == 2 && table.Layout.Columns[key[0]].Name == "type" {
 		for i, value := range equal { // older versions of Dolt numbered the rows instead
-			field, err := table.layout.Primary.Fields[i].Codec.Append(ctx, nil, nil, value)
+			field, err := table.Layout.Primary.Fields[i].Codec.Append(ctx, nil, nil, value)
 			if err != nil {
 				return nil, err
 			}
 			query.Equal = append(query.Equal, field)
 		}
 	}
-	rows, err := (&Table{root: r, name: fragmentTable, layout: table.layout}).Select(ctx, query)
+	rows, err := (&Table{Root: r, name: FragmentTable, layout: table.Layout}).Select(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	all, err := sql.RowIterToRows(ctx, rows)
 	var found []fragment
 	for _, row := range all {
-		text := func(column string) string { return valueOf[string](table.layout, row, column) }
+		text := func(column string) string { return valueOf[string](table.Layout, row, column) }
 		if text("type") == kind && (name == "" || reflog.SameName(text("name"), name)) {
 			found = append(found, fragment{
 				name: text("name"), text: syntax.AsParsed(text("fragment"), text("sql_mode")),
-				sqlMode: text("sql_mode"), extra: valueOf[sql.JSONWrapper](table.layout, row, "extra"), row: row,
+				sqlMode: text("sql_mode"), extra: valueOf[sql.JSONWrapper](table.Layout, row, "extra"), row: row,
 			})
 		}
 	}
@@ -153,7 +153,7 @@ func (r *Root) CreateViewUnder(ctx *sql.Context, name, createStatement string, c
 	if _, _, err := types.MustCreateStringWithDefaults(sqltypes.VarChar, 64).Convert(ctx, name); err != nil {
 		return sql.ErrInvalidIdentifier.New(name)
 	}
-	if stored, _, err := r.find(ctx, name); stored != "" {
+	if stored, _, err := r.Find(ctx, name); stored != "" {
 		return sql.ErrTableAlreadyExists.New(name)
 	} else if err != nil {
 		return err
@@ -163,7 +163,7 @@ func (r *Root) CreateViewUnder(ctx *sql.Context, name, createStatement string, c
 		extra = fmt.Sprintf(`{%q:%q,"CreatedAt":0}`, collationKey, collation.Name())
 	}
 	row := sql.Row{viewFragment, name, createStatement, extra, sql.LoadSqlMode(ctx).String()}
-	err := r.editFragments(ctx, func(w *writer) error { return w.insert(ctx, row) })
+	err := r.editFragments(ctx, func(w *Writer) error { return w.insert(ctx, row) })
 	if sql.ErrPrimaryKeyViolation.Is(err) {
 		return sql.ErrExistingView.New(ctx.GetCurrentDatabase(), name)
 	}
@@ -176,9 +176,9 @@ func (r *Root) RestateView(ctx *sql.Context, name, text string) error {
 	if len(found) == 0 {
 		return err
 	}
-	return r.editFragments(ctx, func(w *writer) error {
+	return r.editFragments(ctx, func(w *Writer) error {
 		row := found[0].row.Copy()
-		row[w.table.layout.ColumnByName("fragment")] = text
+		row[w.Table.Layout.ColumnByName("fragment")] = text
 		return w.update(ctx, found[0].row, row)
 	})
 }
@@ -191,15 +191,15 @@ func (r *Root) DropView(ctx *sql.Context, name string) error {
 	} else if len(found) == 0 {
 		return sql.ErrViewDoesNotExist.New(ctx.GetCurrentDatabase(), name)
 	}
-	return r.editFragments(ctx, func(w *writer) error { return w.delete(ctx, found[0].row) })
+	return r.editFragments(ctx, func(w *Writer) error { return w.delete(ctx, found[0].row) })
 }
 
 // editFragments keeps the table only while it has rows, as Dolt does.
-func (r *Root) editFragments(ctx *sql.Context, edit func(*writer) error) error {
-	if err := r.makeWritable(); err != nil {
+func (r *Root) editFragments(ctx *sql.Context, edit func(*Writer) error) error {
+	if err := r.MakeWritable(); err != nil {
 		return err
 	}
-	table, err := r.get(ctx, fragmentTable)
+	table, err := r.Get(ctx, FragmentTable)
 	if err != nil {
 		return err
 	}
@@ -208,19 +208,19 @@ func (r *Root) editFragments(ctx *sql.Context, edit func(*writer) error) error {
 		if err != nil {
 			return err
 		}
-		table = emptyContents(l)
+		table = EmptyContents(l)
 	}
-	w := r.newWriter(fragmentTable, table)
-	defer w.abandon()
+	w := r.NewWriter(FragmentTable, table)
+	defer w.Abandon()
 	if err := edit(w); err != nil {
 		return err
 	}
-	if table, err = w.finish(); err != nil {
+	if table, err = w.Finish(); err != nil {
 		return err
 	}
-	if table.count == 0 {
+	if table.Count == 0 {
 		table = nil
 	}
-	r.set(fragmentTable, table)
+	r.Set(FragmentTable, table)
 	return nil
 }

@@ -1,4 +1,4 @@
-package table
+package table_test
 
 import (
 	"fmt"
@@ -9,21 +9,24 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
+	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
 
 // storedAs makes an empty table t, and changes its definition to one that only Dolt or an earlier release would store.
-func storedAs(f *fixture, change func(*layout.Definition), create ...string) chunk.Addr {
-	s := f.open(f.commit(chunk.Addr{}, create...))
-	table, err := s.table("t").writable(s.ctx)
+func storedAs(f *tabletest.Fixture, change func(*layout.Definition), create ...string) chunk.Addr {
+	s := f.Open(f.Commit(chunk.Addr{}, create...))
+	table, err := s.MustTable("t").Writable(s.Ctx)
 	require.NoError(f, err)
-	definition, changed := table.layout.Definition(), table.copy()
+	definition, changed := table.Layout.Definition(), table.Copy()
 	change(definition)
-	changed.layout, err = definition.Build()
+	changed.Layout, err = definition.Build()
 	require.NoError(f, err)
-	s.set("t", changed)
-	return s.flush()
+	s.Set("t", changed)
+	return s.MustFlush()
 }
 
 func TestAUniqueIndexOnAWholeTextOrAnExpressionTakesNoEqualValues(t *testing.T) {
@@ -51,81 +54,81 @@ func TestAUniqueIndexOnAWholeTextOrAnExpressionTakesNoEqualValues(t *testing.T) 
 		"old member":     {"TEXT", member, "ss ", untyped(member)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := tabletest.New(t)
 			index := "CREATE UNIQUE INDEX k ON t (" + c.key + ")"
 			empty := storedAs(f, func(d *layout.Definition) { c.lastColumn(&d.Columns[len(d.Columns)-1]) },
 				"CREATE TABLE t (id INT PRIMARY KEY, n INT DEFAULT 1, b BLOB DEFAULT ('b'), s "+c.typ+")", index)
 			const insert = "INSERT INTO t (id, s) VALUES "
 			twin := fmt.Sprintf("(2, '%s')", c.twin)
-			base := f.commit(empty, insert+`(5, 's'), (6, 'ss x'), (7, 'sst'), (8, NULL), (10, '')`)
+			base := f.Commit(empty, insert+`(5, 's'), (6, 'ss x'), (7, 'sst'), (8, NULL), (10, '')`)
 			for _, rows := range [][2]string{{"(1, 'ss')", twin}, {twin, "(1, 'ss')"}} {
-				s := f.open(base)
-				require.Contains(t, s.ask(insert+rows[0]+", "+rows[1]), "duplicate")
-				s.must(insert + rows[0])
-				require.Contains(t, s.ask(insert+rows[1]), "duplicate")
-				require.Contains(t, f.open(s.flush()).ask(insert+"(3, 'other'), "+rows[1]), "duplicate")
+				s := f.Open(base)
+				require.Contains(t, s.Ask(insert+rows[0]+", "+rows[1]), "duplicate")
+				s.Must(insert + rows[0])
+				require.Contains(t, s.Ask(insert+rows[1]), "duplicate")
+				require.Contains(t, f.Open(s.MustFlush()).Ask(insert+"(3, 'other'), "+rows[1]), "duplicate")
 			}
 
-			ours := f.commit(base, insert+"(1, 'ss')")
-			_, err := RowChanges(nil).Merge(f.open(base).ctx, f.store, MergeBranches, base, ours, f.commit(base, insert+twin))
+			ours := f.Commit(base, insert+"(1, 'ss')")
+			_, err := merge.RowChanges(nil).Merge(f.Open(base).Ctx, f.Store, merge.MergeBranches, base, ours, f.Commit(base, insert+twin))
 			require.ErrorContains(t, err, "duplicate")
 
-			s := f.open(ours)
-			require.Contains(t, s.ask("UPDATE t SET s = '"+c.twin+"' WHERE id = 5"), "duplicate")
-			s.must(insert+twin+" ON DUPLICATE KEY UPDATE id = 3", "UPDATE t SET s = '"+c.twin+"' WHERE id = 3")
-			require.Equal(t, "3,"+c.twin, s.ask("SELECT id, s FROM t WHERE id < 5"))
-			s.must("REPLACE INTO t (id, s) VALUES (4, 'ss')")
-			require.Equal(t, "4,ss", s.ask("SELECT id, s FROM t WHERE id < 5"))
-			s.must("DELETE FROM t WHERE id = 4", insert+twin, "ALTER TABLE t DROP INDEX k", insert+"(1, 'ss')")
-			require.Regexp(t, "duplicate|without a prefix", s.ask(index))
+			s := f.Open(ours)
+			require.Contains(t, s.Ask("UPDATE t SET s = '"+c.twin+"' WHERE id = 5"), "duplicate")
+			s.Must(insert+twin+" ON DUPLICATE KEY UPDATE id = 3", "UPDATE t SET s = '"+c.twin+"' WHERE id = 3")
+			require.Equal(t, "3,"+c.twin, s.Ask("SELECT id, s FROM t WHERE id < 5"))
+			s.Must("REPLACE INTO t (id, s) VALUES (4, 'ss')")
+			require.Equal(t, "4,ss", s.Ask("SELECT id, s FROM t WHERE id < 5"))
+			s.Must("DELETE FROM t WHERE id = 4", insert+twin, "ALTER TABLE t DROP INDEX k", insert+"(1, 'ss')")
+			require.Regexp(t, "duplicate|without a prefix", s.Ask(index))
 		})
 	}
 }
 
 func TestANewCollationMakesNoEqualValuesInAUniqueIndex(t *testing.T) {
 	for _, key := range []string{"s", "(CONCAT(s, ''))"} {
-		s := newFixture(t).open(chunk.Addr{})
-		s.must("CREATE TABLE t (id INT PRIMARY KEY, s TEXT)", "CREATE UNIQUE INDEX k ON t ("+key+")",
+		s := tabletest.New(t).Open(chunk.Addr{})
+		s.Must("CREATE TABLE t (id INT PRIMARY KEY, s TEXT)", "CREATE UNIQUE INDEX k ON t ("+key+")",
 			"INSERT INTO t VALUES (1, 'a'), (2, 'a ')")
-		require.Contains(t, s.ask("ALTER TABLE t MODIFY s TEXT COLLATE utf8mb4_bin"), "duplicate", key)
+		require.Contains(t, s.Ask("ALTER TABLE t MODIFY s TEXT COLLATE utf8mb4_bin"), "duplicate", key)
 	}
 }
 
 func TestATwinIsFoundThatDoltKeepsInABlob(t *testing.T) {
 	for _, spaces := range []int{9000, 90000} {
-		s := newFixture(t).open(chunk.Addr{})
-		s.must("CREATE TABLE t (id INT PRIMARY KEY, s LONGTEXT COLLATE utf8mb4_bin, UNIQUE k (s))")
-		indexed := s.table("t").currentLayout()
-		s.must("ALTER TABLE t DROP INDEX k", fmt.Sprintf("INSERT INTO t VALUES (1, CONCAT('a', REPEAT(' ', %d)))", spaces))
-		empty, err := emptyContents(indexed).maps[1].Tree(s.ctx, &s.storage, indexed.Indexes[0])
+		s := tabletest.New(t).Open(chunk.Addr{})
+		s.Must("CREATE TABLE t (id INT PRIMARY KEY, s LONGTEXT COLLATE utf8mb4_bin, UNIQUE k (s))")
+		indexed := s.MustTable("t").CurrentLayout()
+		s.Must("ALTER TABLE t DROP INDEX k", fmt.Sprintf("INSERT INTO t VALUES (1, CONCAT('a', REPEAT(' ', %d)))", spaces))
+		empty, err := table.EmptyContents(indexed).Maps[1].Tree(s.Ctx, &s.Storage, indexed.Indexes[0])
 		require.NoError(t, err)
-		editor := empty.Edit(s.storage.Out)
-		require.NoError(t, s.table("t").eachRow(s.ctx, func(row layout.Row) error {
+		editor := empty.Edit(s.Storage.Out)
+		require.NoError(t, s.MustTable("t").EachRow(s.Ctx, func(row layout.Row) error {
 			require.Less(t, len(row.Value), 100)
-			return editor.Put(s.ctx, tuple.Append(nil, row.Value.Field(0), row.Key.Field(0)), noValue())
+			return editor.Put(s.Ctx, tuple.Append(nil, row.Value.Field(0), row.Key.Field(0)), table.NoValue())
 		}))
-		entries, err := editor.Finish(s.ctx)
+		entries, err := editor.Finish(s.Ctx)
 		require.NoError(t, err)
-		table, err := s.table("t").writable(s.ctx)
+		table, err := s.MustTable("t").Writable(s.Ctx)
 		require.NoError(t, err)
-		table = table.copy()
-		table.layout, table.maps = indexed, append(table.maps, edits.FromRoot(entries.Root))
-		s.set("t", table)
+		table = table.Copy()
+		table.Layout, table.Maps = indexed, append(table.Maps, edits.FromRoot(entries.Root))
+		s.Set("t", table)
 
-		require.Contains(t, s.ask("INSERT INTO t VALUES (2, 'a')"), "duplicate")
-		s.must("INSERT INTO t VALUES (2, 'a b'), (3, '')")
+		require.Contains(t, s.Ask("INSERT INTO t VALUES (2, 'a')"), "duplicate")
+		s.Must("INSERT INTO t VALUES (2, 'a b'), (3, '')")
 	}
 }
 
 func TestAnOldUniqueExpressionThatIgnoresCaseByMistakeReplacesNoOtherRow(t *testing.T) {
-	f := newFixture(t)
-	s := f.open(storedAs(f, func(d *layout.Definition) {
+	f := tabletest.New(t)
+	s := f.Open(storedAs(f, func(d *layout.Definition) {
 		d.Columns[len(d.Columns)-1].SQLType = "varchar(9) COLLATE utf8mb4_general_ci"
 	},
 		"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9))", "CREATE UNIQUE INDEX k ON t ((COALESCE(s, s)))"))
-	s.must("INSERT INTO t VALUES (1, 'ab')")
-	require.Contains(t, s.ask("REPLACE INTO t VALUES (2, 'AB')"), "make it again")
-	require.Contains(t, s.ask("INSERT INTO t VALUES (2, 'ab')"), "duplicate")
-	s.must("UPDATE t SET s = 'AB'", "ALTER TABLE t DROP INDEX k", "CREATE UNIQUE INDEX k ON t ((COALESCE(s, s)))",
+	s.Must("INSERT INTO t VALUES (1, 'ab')")
+	require.Contains(t, s.Ask("REPLACE INTO t VALUES (2, 'AB')"), "make it again")
+	require.Contains(t, s.Ask("INSERT INTO t VALUES (2, 'ab')"), "duplicate")
+	s.Must("UPDATE t SET s = 'AB'", "ALTER TABLE t DROP INDEX k", "CREATE UNIQUE INDEX k ON t ((COALESCE(s, s)))",
 		"INSERT INTO t VALUES (2, 'ab')")
 }

@@ -4,134 +4,134 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// writer makes the next version of a table, keeping its indexes in step and its keys unique.
+// Writer makes the next version of a table, keeping its indexes in step and its keys unique.
 // A change that it refuses leaves no trace.
-type writer struct {
-	name    string
-	storage *edits.Storage
-	coder   *coder
-	// table is the version being made. Its maps are filled in by finish.
-	table   *contents
-	rows    *edits.Writer
-	indexes []*indexWriter
+type Writer struct {
+	Name    string
+	Storage *edits.Storage
+	Coder   *coding.Coder
+	// Table is the version being made. Its maps are filled in by finish.
+	Table   *Contents
+	Rows    *edits.Writer
+	Indexes []*IndexWriter
 	changed bool
 	// takesTwins lets in primary keys that are equal but spelt otherwise.
 	takesTwins bool
 	// tellsRivals is set while a duplicate is no mistake, but an upsert's or a REPLACE's next step. See rivalError.
 	tellsRivals bool
-	// protector is told of each change. It is nil unless the writer is a statement's.
-	protector *Root
-	sketch    *sketch
+	// Protector is told of each change. It is nil unless the writer is a statement's.
+	Protector *Root
+	sketch    *Sketch
 
 	// Scratch space.
 	row layout.Row
 	key tuple.Tuple
 }
 
-type indexWriter struct {
+// IndexWriter is a Writer's part for one secondary index.
+type IndexWriter struct {
 	*edits.Writer
-	index *layout.Index
+	Index *layout.Index
 	// position is that among the secondary indexes.
 	position int
-	// before and after are the entries of the row being changed. They are empty where there is no row.
-	before, after tuple.Tuple
+	// Before and after are the entries of the row being changed. They are empty where there is no row.
+	Before, After tuple.Tuple
 	// takesTwins is as the writer's, for this index.
 	takesTwins bool
 }
 
-// noValue is the value of every entry of a secondary index.
-func noValue() tuple.Tuple { return tuple.Tuple{0, 0} }
+// NoValue is the value of every entry of a secondary index.
+func NoValue() tuple.Tuple { return tuple.Tuple{0, 0} }
 
-func (r *Root) newWriter(name string, table *contents) *writer {
-	w := &writer{name: name, storage: &r.storage, coder: newCoder(table.layout, name, &r.storage), table: table.copy()}
-	limit := r.store.EditMemory * maxBatchesPending / max(len(table.maps), maxBatchesPending)
-	w.rows = edits.NewWriter(w.storage, table.layout.Primary, table.maps[0], limit)
-	for i, index := range table.layout.Indexes {
-		w.indexes = append(w.indexes, &indexWriter{
-			Writer: edits.NewWriter(w.storage, index, table.maps[1+i], limit), index: index, position: i,
+// NewWriter begins the next version of a table. The Root does not list the writer.
+func (r *Root) NewWriter(name string, table *Contents) *Writer {
+	w := &Writer{Name: name, Storage: &r.Storage, Coder: coding.NewCoder(table.Layout, name, &r.Storage), Table: table.Copy()}
+	limit := r.Store.EditMemory * maxBatchesPending / max(len(table.Maps), maxBatchesPending)
+	w.Rows = edits.NewWriter(w.Storage, table.Layout.Primary, table.Maps[0], limit)
+	for i, index := range table.Layout.Indexes {
+		w.Indexes = append(w.Indexes, &IndexWriter{
+			Writer: edits.NewWriter(w.Storage, index, table.Maps[1+i], limit), Index: index, position: i,
 		})
 	}
 	return w
 }
 
-func (w *writer) expect(rows int) {
-	w.rows.Expect(rows)
-	for _, index := range w.indexes {
+func (w *Writer) expect(rows int) {
+	w.Rows.Expect(rows)
+	for _, index := range w.Indexes {
 		index.Expect(2 * rows) // an entry may leave, and another come
 	}
 }
 
-func (w *writer) finish() (_ *contents, err error) {
+// Finish returns the version that has been made.
+func (w *Writer) Finish() (_ *Contents, err error) {
 	finish := func(i int) (err error) {
-		entries := w.rows
+		entries := w.Rows
 		if i > 0 {
-			entries = w.indexes[i-1].Writer
+			entries = w.Indexes[i-1].Writer
 		}
-		w.table.maps[i], err = entries.Finish()
+		w.Table.Maps[i], err = entries.Finish()
 		return err
 	}
-	if w.rows.FinishesSlowly() || slices.ContainsFunc(w.indexes, (*indexWriter).FinishesSlowly) {
-		return w.table, parallel.Each(len(w.table.maps), finish)
+	if w.Rows.FinishesSlowly() || slices.ContainsFunc(w.Indexes, (*IndexWriter).FinishesSlowly) {
+		return w.Table, parallel.Each(len(w.Table.Maps), finish)
 	}
-	for i := range w.table.maps {
+	for i := range w.Table.Maps {
 		err = errors.Join(err, finish(i))
 	}
-	return w.table, err
+	return w.Table, err
 }
 
-// abandon may follow finish, and then does nothing.
-func (w *writer) abandon() {
-	w.rows.Abandon()
-	for _, index := range w.indexes {
+// Abandon may follow finish, and then does nothing.
+func (w *Writer) Abandon() {
+	w.Rows.Abandon()
+	for _, index := range w.Indexes {
 		index.Abandon()
 	}
 }
 
-func (w *writer) insert(ctx *sql.Context, values sql.Row) (err error) {
+func (w *Writer) insert(ctx *sql.Context, values sql.Row) (err error) {
 	if sketched := w.sketch.encoding(values); sketched.Exists() {
 		w.setRow(sketched)
-	} else if w.row, err = w.coder.Encode(ctx, values, w.row); err != nil {
+	} else if w.row, err = w.Coder.Encode(ctx, values, w.row); err != nil {
 		return err
 	}
-	return w.insertEncoded(ctx, w.row)
+	return w.InsertEncoded(ctx, w.row)
 }
 
-func (w *writer) setRow(row layout.Row) {
+func (w *Writer) setRow(row layout.Row) {
 	w.row.Key, w.row.Value = append(w.row.Key[:0], row.Key...), append(w.row.Value[:0], row.Value...)
 }
 
-func (w *writer) insertEncoded(ctx *sql.Context, row layout.Row) error {
-	existing, err := w.rows.Find(ctx, row.Key)
+// InsertEncoded adds a row in its stored form.
+func (w *Writer) InsertEncoded(ctx *sql.Context, row layout.Row) error {
+	existing, err := w.Rows.Find(ctx, row.Key)
 	switch {
 	case err != nil:
 		return err
 	case !existing.Exists():
-		return w.replace(ctx, existing, row)
-	case w.table.layout.Keyless:
-		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)+1))
+		return w.Replace(ctx, existing, row)
+	case w.Table.Layout.Keyless:
+		return w.Replace(ctx, existing, WithCopies(existing, tuple.Copies(existing.Value)+1))
 	default:
-		primary := w.table.layout.Primary
-		return cmp.Or(w.refuseLookAlike(ctx, w.rows, primary, row.Key, existing.Key), w.duplicate(ctx, primary, existing))
+		primary := w.Table.Layout.Primary
+		return cmp.Or(w.refuseLookAlike(ctx, w.Rows, primary, row.Key, existing.Key), w.Duplicate(ctx, primary, existing))
 	}
 }
 
-func withCopies(row layout.Row, copies uint64) layout.Row {
+// WithCopies gives a row without a key another count. With none, that is the zero Row.
+func WithCopies(row layout.Row, copies uint64) layout.Row {
 	if copies == 0 {
 		return layout.Row{}
 	}
@@ -139,40 +139,40 @@ func withCopies(row layout.Row, copies uint64) layout.Row {
 }
 
 // stored finds the row that the engine means. The engine's own copy may be out of date, if a join met the row twice.
-func (w *writer) stored(ctx *sql.Context, values sql.Row) (row layout.Row, err error) {
+func (w *Writer) stored(ctx *sql.Context, values sql.Row) (row layout.Row, err error) {
 	if sketched := w.sketch.keyOf(values); sketched != nil {
 		w.key = append(w.key[:0], sketched...)
-	} else if w.key, err = w.coder.EncodeKey(ctx, values, w.key); err != nil {
+	} else if w.key, err = w.Coder.EncodeKey(ctx, values, w.key); err != nil {
 		return row, err
 	}
-	if row, err = w.rows.Find(ctx, w.key); row.Exists() || err != nil || !w.table.layout.Keyless {
+	if row, err = w.Rows.Find(ctx, w.key); row.Exists() || err != nil || !w.Table.Layout.Keyless {
 		return row, err
 	}
 	// A newer Dolt may have stored the same values in other bytes, and so under another key.
-	if w.key, err = w.coder.Spilling(tuple.ExactSpill).EncodeKey(ctx, values, w.key); err != nil {
+	if w.key, err = w.Coder.Spilling(tuple.ExactSpill).EncodeKey(ctx, values, w.key); err != nil {
 		return row, err
 	}
-	return w.rows.Find(ctx, w.key)
+	return w.Rows.Find(ctx, w.key)
 }
 
-func (w *writer) delete(ctx *sql.Context, values sql.Row) error {
+func (w *Writer) delete(ctx *sql.Context, values sql.Row) error {
 	existing, err := w.stored(ctx, values)
 	switch {
 	case err != nil:
 		return err
-	case existing.Exists() && w.table.layout.Keyless:
-		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)-1))
+	case existing.Exists() && w.Table.Layout.Keyless:
+		return w.Replace(ctx, existing, WithCopies(existing, tuple.Copies(existing.Value)-1))
 	case existing.Exists():
-		return w.replace(ctx, existing, layout.Row{})
-	case w.table.layout.Keyless:
+		return w.Replace(ctx, existing, layout.Row{})
+	case w.Table.Layout.Keyless:
 		return sql.ErrDeleteRowNotFound.New()
 	default:
 		return nil
 	}
 }
 
-func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
-	l := w.table.layout
+func (w *Writer) update(ctx *sql.Context, before, after sql.Row) error {
+	l := w.Table.Layout
 	existing, err := w.stored(ctx, before)
 	if err != nil {
 		return err
@@ -182,30 +182,30 @@ func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 	}
 	if sketched := w.sketch.encodedRevision(existing, after); sketched.Exists() {
 		w.setRow(sketched)
-	} else if w.row, err = w.coder.EncodeRevised(ctx, existing, before, after, w.row); err != nil {
+	} else if w.row, err = w.Coder.EncodeRevised(ctx, existing, before, after, w.row); err != nil {
 		return err
 	}
 	if l.Primary.Order.Compare(w.key, w.row.Key) != 0 {
-		if rival, err := w.rows.Find(ctx, w.row.Key); err != nil {
+		if rival, err := w.Rows.Find(ctx, w.row.Key); err != nil {
 			return err
 		} else if rival.Exists() {
-			return w.duplicate(ctx, l.Primary, rival)
+			return w.Duplicate(ctx, l.Primary, rival)
 		}
 	}
-	return w.replace(ctx, existing, w.row)
+	return w.Replace(ctx, existing, w.row)
 }
 
 // updateKeyless changes one copy of a row. A row that is alone of its kind before and after is changed in one step, so
 // that it keeps its unique keys: it could not come back beside a twin that Dolt has stored.
-func (w *writer) updateKeyless(ctx *sql.Context, existing layout.Row, before, after sql.Row) (err error) {
-	if copiesOf(existing) == 1 && slices.ContainsFunc(w.table.layout.Indexes, edits.MayHaveTwins) {
-		if w.row, err = w.coder.Encode(ctx, after, w.row); err != nil {
+func (w *Writer) updateKeyless(ctx *sql.Context, existing layout.Row, before, after sql.Row) (err error) {
+	if CopiesOf(existing) == 1 && slices.ContainsFunc(w.Table.Layout.Indexes, edits.MayHaveTwins) {
+		if w.row, err = w.Coder.Encode(ctx, after, w.row); err != nil {
 			return err
 		}
-		if equal, err := w.rows.Find(ctx, w.row.Key); err != nil {
+		if equal, err := w.Rows.Find(ctx, w.row.Key); err != nil {
 			return err
 		} else if !equal.Exists() {
-			return w.replace(ctx, existing, w.row)
+			return w.Replace(ctx, existing, w.row)
 		}
 	}
 	if err := w.delete(ctx, before); err != nil {
@@ -220,80 +220,80 @@ func (w *writer) updateKeyless(ctx *sql.Context, existing layout.Row, before, af
 	return refusal
 }
 
-// replace swaps a stored row for another whose primary key is the same or free. Either may be the zero Row.
-func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
+// Replace swaps a stored row for another whose primary key is the same or free. Either may be the zero Row.
+func (w *Writer) Replace(ctx *sql.Context, before, after layout.Row) error {
 	if after.Exists() && !w.takesTwins && !bytes.Equal(before.Key, after.Key) {
-		if twin, err := w.rows.FindTwin(ctx, after.Key, before.Key); err != nil {
+		if twin, err := w.Rows.FindTwin(ctx, after.Key, before.Key); err != nil {
 			return err
 		} else if twin.Exists() {
-			return w.duplicate(ctx, w.table.layout.Primary, twin)
+			return w.Duplicate(ctx, w.Table.Layout.Primary, twin)
 		}
 	}
-	for _, index := range w.indexes {
+	for _, index := range w.Indexes {
 		if err := w.prepare(ctx, index, before, after); err != nil {
 			return err
 		}
 	}
-	if w.protector != nil {
-		if err := w.protector.protectReplace(ctx, w, before, after); err != nil {
+	if w.Protector != nil {
+		if err := w.Protector.protectReplace(ctx, w, before, after); err != nil {
 			return err
 		}
 	}
-	w.count(before, after)
-	for _, index := range w.indexes {
+	w.Count(before, after)
+	for _, index := range w.Indexes {
 		if err := index.apply(ctx); err != nil {
 			return err
 		}
 	}
 	if before.Exists() && !bytes.Equal(before.Key, after.Key) {
-		if err := w.rows.Delete(ctx, before.Key); err != nil {
+		if err := w.Rows.Delete(ctx, before.Key); err != nil {
 			return err
 		}
 	}
 	if !after.Exists() {
 		return nil
 	}
-	return w.rows.Put(ctx, after.Key, after.Value)
+	return w.Rows.Put(ctx, after.Key, after.Value)
 }
 
-// count brings the table's own figures up to date with a change.
-func (w *writer) count(before, after layout.Row) {
+// Count brings the table's own figures up to date with a change.
+func (w *Writer) Count(before, after layout.Row) {
 	if w.changed = true; before.Exists() {
-		w.table.count--
+		w.Table.Count--
 	}
 	if after.Exists() {
-		w.table.count++
-		w.table.autoIncrement = max(w.table.autoIncrement, nextAfter(w.table.layout, after))
+		w.Table.Count++
+		w.Table.AutoIncrement = max(w.Table.AutoIncrement, nextAfter(w.Table.Layout, after))
 	}
 }
 
 // prepare works out a change's effect on an index, and refuses it if it breaks uniqueness.
-func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout.Row) (err error) {
-	ix.before, ix.after = ix.before[:0], ix.after[:0]
-	if keepsEntry(w.table.layout, ix.index, before, after) {
+func (w *Writer) prepare(ctx *sql.Context, ix *IndexWriter, before, after layout.Row) (err error) {
+	ix.Before, ix.After = ix.Before[:0], ix.After[:0]
+	if KeepsEntry(w.Table.Layout, ix.Index, before, after) {
 		return nil
 	}
 	if before.Exists() {
-		if ix.before, err = w.entryOf(ctx, ix, before, ix.before); err != nil {
+		if ix.Before, err = w.entryOf(ctx, ix, before, ix.Before); err != nil {
 			return err
 		}
 	}
 	if !after.Exists() {
 		return nil
 	}
-	if ix.after, err = w.entryOf(ctx, ix, after, ix.after); err != nil {
+	if ix.After, err = w.entryOf(ctx, ix, after, ix.After); err != nil {
 		return err
 	}
-	if !ix.index.Unique || ix.index.HasNull(ix.after) {
+	if !ix.Index.Unique || ix.Index.HasNull(ix.After) {
 		return nil
 	}
-	if w.table.layout.Keyless && tuple.Copies(after.Value) > 1 {
-		return w.duplicate(ctx, ix.index, after)
+	if w.Table.Layout.Keyless && tuple.Copies(after.Value) > 1 {
+		return w.Duplicate(ctx, ix.Index, after)
 	}
-	if !ix.index.HasPrefix && ix.keepsPlace() {
-		if !ix.index.ScattersEquals {
+	if !ix.Index.HasPrefix && ix.keepsPlace() {
+		if !ix.Index.ScattersEquals {
 			return nil
-		} else if same, err := ix.AreEqual(ctx, ix.before, ix.after); same || err != nil {
+		} else if same, err := ix.AreEqual(ctx, ix.Before, ix.After); same || err != nil {
 			return err
 		}
 	}
@@ -301,64 +301,64 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 	if err != nil || !rival.Exists() {
 		return err
 	}
-	return w.duplicate(ctx, ix.index, rival)
+	return w.Duplicate(ctx, ix.Index, rival)
 }
 
-func (w *writer) entryOf(ctx *sql.Context, ix *indexWriter, row layout.Row, reuse tuple.Tuple) (tuple.Tuple, error) {
+func (w *Writer) entryOf(ctx *sql.Context, ix *IndexWriter, row layout.Row, reuse tuple.Tuple) (tuple.Tuple, error) {
 	if sketched := w.sketch.entriesOf(row); sketched != nil {
 		return append(reuse[:0], sketched[ix.position]...), nil
 	}
-	return w.coder.IndexKey(ctx, ix.index, row, reuse)
+	return w.Coder.IndexKey(ctx, ix.Index, row, reuse)
 }
 
 // keepsPlace reports whether the stored order finds the declared fields equal before and after.
-func (ix *indexWriter) keepsPlace() bool {
-	return len(ix.before) > 0 && ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0
+func (ix *IndexWriter) keepsPlace() bool {
+	return len(ix.Before) > 0 && ix.Index.Order[:len(ix.Index.Declared)].Compare(ix.Before, ix.After) == 0
 }
 
-// rivalIn finds the row that a unique index has in the place of a new one, if any.
-func (w *writer) rivalIn(ctx *sql.Context, ix *indexWriter, row layout.Row) (_ layout.Row, err error) {
-	if !ix.index.Unique {
+// RivalIn finds the row that a unique index has in the place of a new one, if any.
+func (w *Writer) RivalIn(ctx *sql.Context, ix *IndexWriter, row layout.Row) (_ layout.Row, err error) {
+	if !ix.Index.Unique {
 		return layout.Row{}, nil
 	}
-	ix.before = ix.before[:0]
-	if ix.after, err = w.coder.IndexKey(ctx, ix.index, row, ix.after); err != nil || ix.index.HasNull(ix.after) {
+	ix.Before = ix.Before[:0]
+	if ix.After, err = w.Coder.IndexKey(ctx, ix.Index, row, ix.After); err != nil || ix.Index.HasNull(ix.After) {
 		return layout.Row{}, err
 	}
 	return w.duplicateOf(ctx, ix, row, layout.Row{})
 }
 
 // duplicateOf finds a duplicate of the row whose entry is ix.after, other than the row that is leaving.
-func (w *writer) duplicateOf(ctx *sql.Context, ix *indexWriter, row, leaving layout.Row) (layout.Row, error) {
-	if ix.index.HasPrefix {
+func (w *Writer) duplicateOf(ctx *sql.Context, ix *IndexWriter, row, leaving layout.Row) (layout.Row, error) {
+	if ix.Index.HasPrefix {
 		return w.duplicateByPrefix(ctx, ix, row, leaving)
 	}
-	return w.holderOf(ctx, ix, ix.after)
+	return w.holderOf(ctx, ix, ix.After)
 }
 
 // holderOf finds the row that has a unique key. It passes over a twin that is the entry before.
-func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted tuple.Tuple) (layout.Row, error) {
+func (w *Writer) holderOf(ctx *sql.Context, ix *IndexWriter, wanted tuple.Tuple) (layout.Row, error) {
 	entry, err := ix.Find(ctx, wanted)
-	if ix.index.ScattersEquals && !ix.index.HasPrefix && ix.keepsPlace() {
+	if ix.Index.ScattersEquals && !ix.Index.HasPrefix && ix.keepsPlace() {
 		entry = layout.Row{} // the row's own
 	}
 	if err == nil && !entry.Exists() && !ix.takesTwins {
-		entry, err = ix.FindTwin(ctx, wanted, ix.before)
+		entry, err = ix.FindTwin(ctx, wanted, ix.Before)
 	} else if entry.Exists() {
-		err = w.refuseLookAlike(ctx, ix.Writer, ix.index, wanted, entry.Key)
+		err = w.refuseLookAlike(ctx, ix.Writer, ix.Index, wanted, entry.Key)
 	}
 	if err != nil || !entry.Exists() {
 		return layout.Row{}, err
 	}
-	rival, err := w.rows.Find(ctx, ix.index.AppendRowKey(nil, entry.Key))
+	rival, err := w.Rows.Find(ctx, ix.Index.AppendRowKey(nil, entry.Key))
 	if err == nil && !rival.Exists() {
-		err = errDanglingEntry(w.name, ix.index)
+		err = DanglingEntryError(w.Name, ix.Index)
 	}
 	return rival, err
 }
 
-// keepsEntry reports that a change surely leaves an index alone. It reads no blob.
-func keepsEntry(l *layout.Layout, index *layout.Index, before, after layout.Row) bool {
+// KeepsEntry reports that a change surely leaves an index alone. It reads no blob.
+func KeepsEntry(l *layout.Layout, index *layout.Index, before, after layout.Row) bool {
 	if !before.Exists() || l.Keyless || l.HasVirtual || !bytes.Equal(before.Key, after.Key) {
 		return false
 	}
@@ -367,58 +367,53 @@ func keepsEntry(l *layout.Layout, index *layout.Index, before, after layout.Row)
 	})
 }
 
-func (ix *indexWriter) apply(ctx *sql.Context) error {
-	if bytes.Equal(ix.before, ix.after) {
+func (ix *IndexWriter) apply(ctx *sql.Context) error {
+	if bytes.Equal(ix.Before, ix.After) {
 		return nil
 	}
-	if len(ix.before) > 0 {
-		if err := ix.Delete(ctx, ix.before); err != nil {
+	if len(ix.Before) > 0 {
+		if err := ix.Delete(ctx, ix.Before); err != nil {
 			return err
 		}
 	}
-	if len(ix.after) == 0 {
+	if len(ix.After) == 0 {
 		return nil
 	}
-	return ix.Put(ctx, ix.after, noValue())
+	return ix.Put(ctx, ix.After, NoValue())
 }
 
-func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.Row) error {
+// Duplicate gives the error for a row that has met a rival in an index.
+func (w *Writer) Duplicate(ctx *sql.Context, index *layout.Index, rival layout.Row) error {
 	if !w.tellsRivals {
-		return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
+		return errDuplicate(ctx, w.Coder, w.Table.Layout, index, rival)
 	}
 	values := w.sketch.decoding(rival)
 	if values == nil {
 		var err error
-		if values, err = w.coder.Decode(ctx, rival); err != nil {
+		if values, err = w.Coder.Decode(ctx, rival); err != nil {
 			return err
 		}
 	}
 	return &rivalError{IsPK: index.Primary, Existing: values}
 }
 
-func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {
-	return "[" + strings.Join(describeValues(ctx, l, columns, values), ",") + "]"
-}
-
-func describeValues(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) []string {
-	parts := make([]string, len(columns))
-	for i, column := range columns {
-		parts[i] = describeValue(ctx, l.Columns[column].Codec.Type, values[column])
+// WithEachOf visits each row of a settled table of the same layout, with the writer's row of that key.
+func (w *Writer) WithEachOf(ctx *sql.Context, other *Contents, visit func(present, row layout.Row) error) error {
+	rows, err := other.Maps[0].Tree(ctx, w.Storage, other.Layout.Primary)
+	if err != nil {
+		return err
 	}
-	return parts
-}
-
-// describeValue is for a message, so it is short and has no raw bytes.
-func describeValue(ctx *sql.Context, typ sql.Type, value any) string {
-	if value == nil {
-		return "NULL"
+	for entry, err := range rows.All(ctx) {
+		var present layout.Row
+		if err == nil {
+			present, err = w.Rows.Find(ctx, entry.Key)
+		}
+		if err == nil {
+			err = visit(present, layout.Row{Key: entry.Key, Value: entry.Value})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if types.IsGeometry(typ) {
-		return "<geometry>"
-	}
-	text, _ := coerce.Text(ctx, value, typ) // a value that cannot be shown is left out
-	if coerce.IsBinary(typ) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
-		return fmt.Sprintf("0x%.64X", text)
-	}
-	return fmt.Sprintf("%.256s", text)
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // Alteration describes a transaction that is one ALTER TABLE. A clash need not make it run on the whole table again,
@@ -20,7 +21,7 @@ type Alteration struct {
 
 // alteration is an Alteration as a draft has it.
 type alteration struct {
-	table.Alteration
+	merge.Alteration
 	counters table.Counters
 }
 
@@ -35,7 +36,7 @@ func (a *Alteration) of(c *Checkout, counters table.Counters) *alteration {
 		c.Root = root
 		return a.Run(ctx)
 	}
-	return &alteration{table.Alteration{Table: a.Table, Run: run}, counters}
+	return &alteration{merge.Alteration{Table: a.Table, Run: run}, counters}
 }
 
 // mayOutlast reports whether an error is a clash that replayOrAlter may get past.

@@ -6,6 +6,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // A replay costs what both sides have changed. So a big draft that waits behind many commits has much to do in its turn,
@@ -76,7 +77,7 @@ func (r *Repo) buildsLater(d *draft) bool {
 }
 
 func (r *Repo) listRows(ctx *sql.Context, d *draft, under *queuedCommit) {
-	d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunksOver(under)}, d.Base, d.Root)
+	d.rows, _ = merge.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunksOver(under)}, d.Base, d.Root)
 }
 
 // chunksOver also reads those of a queued commit, which may be nil.

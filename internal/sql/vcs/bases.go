@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // merging is where a merge reads, and puts what it makes.
@@ -32,34 +33,34 @@ func (m merging) source() tree.Source {
 func (m merging) sameRoots(ctx *sql.Context, a, b chunk.Addr) (bool, error) {
 	store := m.store
 	store.Chunks = m.chunks
-	return table.SameRoots(ctx, store, a, b)
+	return merge.SameRoots(ctx, store, a, b)
 }
 
 // mergeRoots merges the tables of two commits. If they have several bases, no one of those is what both started from:
 // against it, undoing a change of another would look like no change. So the bases are merged first, as git does.
-func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, choices table.Choices) (table.Merged, error) {
+func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, choices merge.Choices) (merge.Merged, error) {
 	if err := ctx.Err(); err != nil {
-		return table.Merged{}, err
+		return merge.Merged{}, err
 	}
 	bases, err := commit.MergeBases(ctx, m.source(), ours, theirs)
 	if err != nil {
-		return table.Merged{}, err
+		return merge.Merged{}, err
 	}
 	base, err := m.joinBases(ctx, bases)
 	if _, clash := errors.AsType[*table.ClashError](err); clash {
 		return m.mergeOnEach(ctx, bases, ours, theirs, choices)
 	} else if err != nil {
-		return table.Merged{}, err
+		return merge.Merged{}, err
 	}
 	return m.mergeOn(ctx, base, ours, theirs, choices)
 }
 
 func (m merging) mergeOn(
-	ctx *sql.Context, base, ours, theirs *commit.Commit, choices table.Choices,
-) (table.Merged, error) {
+	ctx *sql.Context, base, ours, theirs *commit.Commit, choices merge.Choices,
+) (merge.Merged, error) {
 	branches, err := m.branches(ctx, base, ours, theirs)
 	if err != nil {
-		return table.Merged{}, err
+		return merge.Merged{}, err
 	}
 	return choices.Merge(ctx, m.store, branches)
 }
@@ -68,7 +69,7 @@ func (m merging) mergeOn(
 func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Commit, error) {
 	joined := bases[0]
 	for _, base := range bases[1:] {
-		merged, err := m.mergeRoots(ctx, joined, base, table.Choices{})
+		merged, err := m.mergeRoots(ctx, joined, base, merge.Choices{})
 		if err != nil {
 			return nil, err
 		}
@@ -82,24 +83,24 @@ func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Co
 
 // mergeOnEach is for bases that clash with each other. It succeeds only if the choice among them makes no difference.
 func (m merging) mergeOnEach(
-	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit, choices table.Choices,
-) (table.Merged, error) {
+	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit, choices merge.Choices,
+) (merge.Merged, error) {
 	var agreed chunk.Addr
 	for i, base := range bases {
 		merged, err := m.mergeOn(ctx, base, ours, theirs, choices)
 		if err != nil {
-			return table.Merged{}, err
+			return merge.Merged{}, err
 		}
 		if i == 0 {
 			agreed = merged.Root
 		}
 		if same, err := m.sameRoots(ctx, agreed, merged.Root); err != nil {
-			return table.Merged{}, err
+			return merge.Merged{}, err
 		} else if !same {
 			clash := "the result depends on whether " + bases[0].Addr.String() + " or " + base.Addr.String() +
 				" is taken as the common ancestor, and those two clash"
-			return table.Merged{}, &table.ClashError{Clashes: []string{clash}}
+			return merge.Merged{}, &table.ClashError{Clashes: []string{clash}}
 		}
 	}
-	return table.Merged{Root: agreed}, nil
+	return merge.Merged{Root: agreed}, nil
 }

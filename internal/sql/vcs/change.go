@@ -50,6 +50,9 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			t.forget()
 			tries--
 			continue
+		} else if errors.Is(err, errBeforeLog) && tries == 1 { // the node has that log now
+			t.forget()
+			continue
 		} else if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // HidesTraces reports whether a commit from elsewhere would have merges or the log leap over itself, or over an ancestor,
@@ -23,7 +24,7 @@ func HidesTraces(ctx context.Context, store table.Store, c *commit.Commit) (bool
 		return true, err
 	}
 	origins, _ := foldedIn(c.Message)
-	origins = slices.DeleteFunc(origins, func(o table.Origin) bool { return o.Kind != table.AddedAgain })
+	origins = slices.DeleteFunc(origins, func(o merge.Origin) bool { return o.Kind != merge.AddedAgain })
 	own, err := ownTraces(ctx, store, c.Commit, parents, origins)
 	return !own.ShowAcrossLeaps(), err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // CommitOptions describes the commit that a transaction becomes.
@@ -56,7 +57,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	}
 	t.clashed = c.Source
 	root := c.Commit.Root
-	unbuilt, err := c.Root.RowEdits(ctx)
+	unbuilt, err := merge.RowEditsOf(ctx, c.Root)
 	touched := unbuilt.BeginTouched(ctx)
 	defer func() { _, _ = touched() }()
 	// The holder of LOCK TABLES asks afterwards for the addresses of its own tables.

@@ -11,6 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
+	"github.com/relaychain/relaychain/internal/sql/table/overlap"
 )
 
 // draft is a transaction that is ready to become a commit. Its exported fields are all that another voter needs to
@@ -36,7 +38,7 @@ type draft struct {
 	// Rivals is nil if it is enough to compare Base with the head.
 	Rivals *rivalCheck `cbor:",omitempty"`
 	// Touched is nil until the keys of the edits are known.
-	Touched table.Touched `cbor:",omitempty"`
+	Touched overlap.Touched `cbor:",omitempty"`
 	// Adoption is nil unless the commit is to adopt the unnamed commits before it.
 	Adoption *adoption `cbor:",omitempty"`
 	// Merge is nil unless the commit is one.
@@ -52,13 +54,13 @@ type draft struct {
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter
 	// unbuilt, unless it is nil, has the edits in place of Root. The first replay builds their trees.
-	unbuilt *table.RowEdits
+	unbuilt *merge.RowEdits
 	// editBytes is about how much is new in it, without the old rows in the same chunks. It is zero if that is unknown.
 	editBytes int64
 	// summaries is nil in the draft of another voter.
 	summaries *summaries
 	// rows may list the edits, to shorten a replay.
-	rows table.RowChanges
+	rows merge.RowChanges
 }
 
 // landing is where a draft ended up.
@@ -139,7 +141,7 @@ func (r *Repo) moveEdits(ctx *sql.Context, d *draft, head *commit.Commit) error 
 	store := r.storeOf(d)
 	defer store.Files.Close()
 	if d.Rivals == nil {
-		if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
+		if err := overlap.CheckFootprint(ctx, d.Footprint, store, d.Base, head.Root); err != nil {
 			return d.changedSince(err)
 		}
 	}
@@ -154,7 +156,7 @@ func (r *Repo) moveEdits(ctx *sql.Context, d *draft, head *commit.Commit) error 
 	if err := d.build(ctx); err != nil {
 		return err
 	}
-	root, err := d.rows.Merge(ctx, store, table.Replay, d.Base, head.Root, d.Root)
+	root, err := d.rows.Merge(ctx, store, merge.Replay, d.Base, head.Root, d.Root)
 	if err != nil {
 		return d.changedSince(err)
 	}

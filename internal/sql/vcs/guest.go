@@ -30,7 +30,7 @@ var errBadErrand = fmt.Errorf("%w: no statement makes this request", reflog.ErrI
 type Rules struct {
 	CheckMoves func(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), moves []reflog.Update) error
 	// CheckEdit is for a root value that is to follow another, in a commit that has yet to be made.
-	CheckEdit func(ctx context.Context, chunks chunk.Getter, base, root chunk.Addr) error
+	CheckEdit func(ctx context.Context, committed table.Store, chunks chunk.Getter, base, root chunk.Addr) error
 }
 
 // Guest does the errands of a follower's session, on a voter. It trusts the follower no more than a client that pushes.
@@ -266,7 +266,7 @@ func (t guestTx) checkDraft(ctx context.Context, d *draft) error {
 			return err
 		}
 	}
-	return t.rules.CheckEdit(ctx, d.chunks, d.Base, d.Root)
+	return t.rules.CheckEdit(ctx, table.Store{Cache: t.repo.tables, Chunks: t.view}, d.chunks, d.Base, d.Root)
 }
 
 // checkSource demands that the source reached the merged commit, since other nodes get the new chunks as edits of that one's.

@@ -16,12 +16,13 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // noRules only reads the root value. Package server has the tests of the real ones.
 var noRules = Rules{
 	CheckMoves: func(context.Context, chunk.Getter, func(chunk.Addr) (bool, error), []reflog.Update) error { return nil },
-	CheckEdit: func(ctx context.Context, chunks chunk.Getter, _, root chunk.Addr) error {
+	CheckEdit: func(ctx context.Context, _ table.Store, chunks chunk.Getter, _, root chunk.Addr) error {
 		_, err := commit.LoadRoot(ctx, tree.Source{Chunks: chunks}, root)
 		return err
 	},

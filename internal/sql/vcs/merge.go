@@ -7,7 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // MergeOptions describes a merge. Meta is for its commit; an empty message gets the usual one.
@@ -16,7 +16,7 @@ type MergeOptions struct {
 	NoFastForward, OnlyFastForward bool
 	// Squash makes a commit whose only parent is ours.
 	Squash bool
-	table.Choices
+	merge.Choices
 }
 
 // mergePrefix begins the usual message of a merge, here and in Dolt.
@@ -49,7 +49,7 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 				options.Mark = serial.OwnMerge
 			}
 		}
-		var replayable *table.Merged
+		var replayable *merge.Merged
 		outcome, replayable, err = c.merge(ctx, ours.Commit, theirs.Commit, options)
 		c.set(ours.Source, outcome.Head, false)
 		c.mayQueueNextTime = outcome.FastForward
@@ -69,7 +69,7 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 // merge also returns the merged tables, if they can be replayed on a later head.
 func (c *change) merge(
 	ctx *sql.Context, ours, theirs *commit.Commit, options MergeOptions,
-) (_ Outcome, replayable *table.Merged, _ error) {
+) (_ Outcome, replayable *merge.Merged, _ error) {
 	base, err := commit.MergeBase(ctx, c.History(), ours, theirs)
 	switch {
 	case err != nil:

@@ -10,7 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // Most merges only bring rows that our side has left alone: see table.Merged. Such a merge lands as a transaction does,
@@ -29,7 +29,7 @@ type mergeDraft struct {
 // landMerge lands the change that a merge of two revisions brings to the first. It fails with a
 // *reflog.ConflictError if the merge must be made anew.
 func (c *change) landMerge(
-	ctx *sql.Context, ours, theirs Revision, merged table.Merged, meta commit.Meta,
+	ctx *sql.Context, ours, theirs Revision, merged merge.Merged, meta commit.Meta,
 ) (chunk.Addr, error) {
 	into, err := c.openRevision(ctx, ours)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/overlap"
 )
 
 // roundRobinLog is a view of a log whose entries move three branches by turns.
@@ -66,7 +66,7 @@ func TestRecentMovesAreThoseOfTheLog(t *testing.T) {
 func TestTouchesKeepTheLatestInBoundedMemory(t *testing.T) {
 	const perGeneration = 8
 	var kept latest[move, touch]
-	big := touch{keys: table.Touched{{Keys: [][]byte{make([]byte, touchesBytes/perGeneration-1000)}}}}
+	big := touch{keys: overlap.Touched{{Keys: [][]byte{make([]byte, touchesBytes/perGeneration-1000)}}}}
 	for i := range byte(100) {
 		kept.set(move{to: chunk.Addr{i}}, big)
 		require.LessOrEqual(t, len(kept.older)+len(kept.newer), 2*perGeneration)

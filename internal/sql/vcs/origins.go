@@ -10,32 +10,34 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // originLine is a line of a commit's message that tells later merges what the commit's tables do not show.
 // Dolt would refuse a field for that.
 type originLine struct {
-	kind     table.OriginKind
+	kind     merge.OriginKind
 	ofColumn bool
 	// format takes the column if it has one, the table, and the text if it has one.
 	format string
 }
 
 var originLines = []originLine{
-	{table.AddedAgain, true, "Dropped and added again: column %q of table %q"},
-	{table.AddedAgain, false, "Dropped and added again: table %q"},
-	{table.Continues, true, "Carried over: column %q of table %q from %q"},
-	{table.Continues, false, "Carried over: table %q from %q"},
-	{table.MayBeAddedAgain, true, "Perhaps dropped and added again: column %q of table %q"},
-	{table.MayBeAddedAgain, false, "Perhaps dropped and added again: table %q"},
-	{table.BroughtBack, true, "Brought back: column %q of table %q from before %q others"},
-	{table.DroppedWithTag, true, "Brought back: column %q of table %q after it had the tag %q"},
-	{table.CopiedInexactly, true, "Copied inexactly: column %q of table %q"},
-	{table.Began, true, "First default: column %q of table %q had %q"},
+	{merge.AddedAgain, true, "Dropped and added again: column %q of table %q"},
+	{merge.AddedAgain, false, "Dropped and added again: table %q"},
+	{merge.Continues, true, "Carried over: column %q of table %q from %q"},
+	{merge.Continues, false, "Carried over: table %q from %q"},
+	{merge.MayBeAddedAgain, true, "Perhaps dropped and added again: column %q of table %q"},
+	{merge.MayBeAddedAgain, false, "Perhaps dropped and added again: table %q"},
+	{merge.BroughtBack, true, "Brought back: column %q of table %q from before %q others"},
+	{merge.DroppedWithTag, true, "Brought back: column %q of table %q after it had the tag %q"},
+	{merge.CopiedInexactly, true, "Copied inexactly: column %q of table %q"},
+	{merge.Began, true, "First default: column %q of table %q had %q"},
+	{merge.WasCalled, true, "Earlier name: column %q of table %q was %q"},
+	{merge.CameAndWent, true, "Added and dropped: column %q of table %q"},
 }
 
-func (l originLine) fields(o *table.Origin) []*string {
+func (l originLine) fields(o *merge.Origin) []*string {
 	fields := []*string{&o.Column, &o.Table, &o.Text}
 	if !l.ofColumn {
 		fields = fields[1:]
@@ -43,7 +45,7 @@ func (l originLine) fields(o *table.Origin) []*string {
 	return fields[:strings.Count(l.format, "%q")]
 }
 
-func (l originLine) parse(line string) (o table.Origin, ok bool) {
+func (l originLine) parse(line string) (o merge.Origin, ok bool) {
 	if start, _, _ := strings.Cut(l.format, "%"); !strings.HasPrefix(line, start) {
 		return o, false
 	}
@@ -57,7 +59,7 @@ func (l originLine) parse(line string) (o table.Origin, ok bool) {
 }
 
 // lineFor gives "" for an origin that is not stored.
-func lineFor(o table.Origin) string {
+func lineFor(o merge.Origin) string {
 	for _, l := range originLines {
 		if l.kind == o.Kind && l.ofColumn == (o.Column != "") {
 			var values []any
@@ -71,8 +73,8 @@ func lineFor(o table.Origin) string {
 }
 
 // originsIn reads those lines of a message.
-func originsIn(message string) (origins []table.Origin) {
-	seen := make(map[table.Origin]bool)
+func originsIn(message string) (origins []merge.Origin) {
+	seen := make(map[merge.Origin]bool)
 	for line := range strings.Lines(message) {
 		for _, l := range originLines {
 			if o, ok := l.parse(line); ok && !seen[o] {
@@ -83,19 +85,19 @@ func originsIn(message string) (origins []table.Origin) {
 	return origins
 }
 
-func isDoubt(o table.Origin) bool { return o.Kind == table.MayBeAddedAgain }
+func isDoubt(o merge.Origin) bool { return o.Kind == merge.MayBeAddedAgain }
 
-func onlyDoubts(origins []table.Origin) []table.Origin {
-	return slices.DeleteFunc(origins, func(o table.Origin) bool { return !isDoubt(o) })
+func onlyDoubts(origins []merge.Origin) []merge.Origin {
+	return slices.DeleteFunc(origins, func(o merge.Origin) bool { return !isDoubt(o) })
 }
 
-func doubtsIn(message string) []table.Origin { return onlyDoubts(originsIn(message)) }
+func doubtsIn(message string) []merge.Origin { return onlyDoubts(originsIn(message)) }
 
 func hasDoubts(message string) bool { return slices.ContainsFunc(originsIn(message), isDoubt) }
 
 // foldedIn is originsIn, without the doubts, for a commit that may be a revert, whose usual message quotes that of the commit
 // that it undoes. What that one made anew, the revert does too.
-func foldedIn(message string) (origins []table.Origin, undoes bool) {
+func foldedIn(message string) (origins []merge.Origin, undoes bool) {
 	origins = slices.DeleteFunc(originsIn(message), isDoubt)
 	for isRevert(message) {
 		inner, hasAllLines := undoneMessage(message)
@@ -104,7 +106,7 @@ func foldedIn(message string) (origins []table.Origin, undoes bool) {
 		}
 	}
 	for _, o := range originsIn(message) {
-		if o.Kind == table.AddedAgain && !slices.Contains(origins, o) {
+		if o.Kind == merge.AddedAgain && !slices.Contains(origins, o) {
 			origins = append(origins, o)
 		}
 	}
@@ -112,7 +114,7 @@ func foldedIn(message string) (origins []table.Origin, undoes bool) {
 }
 
 // withOrigins adds the lines that a message lacks.
-func withOrigins(message string, origins []table.Origin) string {
+func withOrigins(message string, origins []merge.Origin) string {
 	named, _ := foldedIn(message)
 	named = append(named, doubtsIn(message)...)
 	separator := "\n\n"
@@ -126,11 +128,11 @@ func withOrigins(message string, origins []table.Origin) string {
 }
 
 // withoutOtherOrigins removes the lines that a message has from another commit, and that are not true of this one.
-func withoutOtherOrigins(message string, origins []table.Origin) string {
+func withoutOtherOrigins(message string, origins []merge.Origin) string {
 	var kept strings.Builder
 	for line := range strings.Lines(message) {
-		if o := originsIn(line); o == nil || o[0].Kind == table.AddedAgain || o[0].Kind == table.BroughtBack ||
-			o[0].Kind == table.DroppedWithTag || slices.Contains(origins, o[0]) {
+		if o := originsIn(line); o == nil || o[0].Kind == merge.AddedAgain || o[0].Kind == merge.BroughtBack ||
+			o[0].Kind == merge.DroppedWithTag || slices.Contains(origins, o[0]) {
 			kept.WriteString(line)
 		}
 	}
@@ -149,7 +151,7 @@ func (m merging) fold(
 		return nil, err
 	}
 	if _, undoes := foldedIn(meta.Message); isRevert(meta.Message) {
-		branches.Revert = &table.Revert{SinceTheirs: m.fullLineage(theirs, ours), Undoes: undoes}
+		branches.Revert = &merge.Revert{SinceTheirs: m.fullLineage(theirs, ours), Undoes: undoes}
 	}
 	origins, err := branches.Origins(ctx, m.historyStore(), root)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // PickOptions describes a revert or a cherry-pick.
@@ -19,7 +20,7 @@ type PickOptions struct {
 	// KeepAuthor gives a cherry-pick the author of the commit that it copies.
 	KeepAuthor bool
 	AllowEmpty bool
-	table.Choices
+	merge.Choices
 }
 
 // span is the change that a revision made to its first parent, or all that a range such as "a..b" changed.

@@ -15,15 +15,16 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // Preview is a merge that is only looked at. It needs no right to write, and works on any node.
 type Preview struct {
 	Base, Ours, Theirs *commit.Commit
 	Store              table.Store
-	branches           table.Branches
+	branches           merge.Branches
 	// violations is nil until they are first needed.
-	violations table.Violations
+	violations merge.Violations
 }
 
 // PreviewMerge prepares to merge theirs into ours, which are revisions relative to at.
@@ -81,18 +82,18 @@ func (p *Preview) Tables(ctx *sql.Context) ([]string, error) {
 }
 
 // Conflicts yields the rows of a table that the merge could not settle.
-func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[table.Conflict, error] {
+func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[merge.Conflict, error] {
 	if err := p.findViolations(ctx); err != nil {
-		return func(yield func(table.Conflict, error) bool) { yield(table.Conflict{}, err) }
+		return func(yield func(merge.Conflict, error) bool) { yield(merge.Conflict{}, err) }
 	}
-	return table.Conflicts(ctx, p.Store, p.branches, name, p.violations)
+	return merge.Conflicts(ctx, p.Store, p.branches, name, p.violations)
 }
 
 func (p *Preview) findViolations(ctx *sql.Context) error {
 	if p.violations != nil {
 		return nil
 	}
-	found, err := table.FindViolations(ctx, p.Store, p.branches)
+	found, err := merge.FindViolations(ctx, p.Store, p.branches)
 	if err == nil {
 		p.violations = found
 	}
@@ -100,8 +101,8 @@ func (p *Preview) findViolations(ctx *sql.Context) error {
 }
 
 // Columns gives those of the rows in the conflicts. They are zero if there can be none.
-func (p *Preview) Columns(ctx *sql.Context, name string) (table.ConflictColumns, error) {
-	return table.ColumnsOfConflicts(ctx, p.Store, p.branches, name)
+func (p *Preview) Columns(ctx *sql.Context, name string) (merge.ConflictColumns, error) {
+	return merge.ColumnsOfConflicts(ctx, p.Store, p.branches, name)
 }
 
 // NameToMerge takes either name of a renamed table, and gives the one under which it clashes.

@@ -11,7 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // A publication stands for all that its source did since the last one, so like a squash it must give merges the origins
@@ -44,7 +44,7 @@ func (p publishing) write(ctx *sql.Context, root chunk.Addr) (*commit.Commit, er
 	meta, stamp := p.Meta, stampOf(landmark)
 	meta.Mark = serial.Own
 	var parents []*commit.Commit
-	var origins []table.Origin
+	var origins []merge.Origin
 	if p.head != nil {
 		base, err := p.originOfHead(ctx)
 		if err != nil {
@@ -90,17 +90,17 @@ func (p publishing) originOfHead(ctx context.Context) (*commit.Commit, error) {
 	return nil, nil
 }
 
-// originsSince names only tables and columns of the head and of root. It leaves out the first defaults of new columns,
-// which the branch has never shown.
+// originsSince names only tables and columns of the head and of root. It leaves out the first defaults and the passing
+// names of new columns, which the branch has never shown.
 func (p publishing) originsSince(
 	ctx *sql.Context, base *commit.Commit, root chunk.Addr,
-) (_ []table.Origin, tellsAll bool, _ error) {
+) (_ []merge.Origin, tellsAll bool, _ error) {
 	branches, err := p.m.branches(ctx, base, base, p.source.Commit)
 	if err != nil {
 		return nil, false, err
 	}
 	branches.Ours = p.head.Root
 	origins, err := branches.Origins(ctx, p.m.historyStore(), root)
-	isPrivate := func(o table.Origin) bool { return o.Kind == table.Began }
+	isPrivate := func(o merge.Origin) bool { return o.Kind == merge.Began || o.IsPassingName() }
 	return slices.DeleteFunc(origins, isPrivate), !branches.ByThem.MayHideDrops, err
 }

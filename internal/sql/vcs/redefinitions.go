@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // checkDefinitions follows the move of a draft's edits to head. It fails with a clash if, since the transaction read its
@@ -23,7 +24,7 @@ func (r *Repo) checkDefinitions(ctx *sql.Context, d *draft, head *commit.Commit)
 		return err
 	}
 	m := r.mergingOf(d)
-	relinked, err := table.WithChangedForeignKeys(ctx, m.historyStore(), read.Root, head.Root)
+	relinked, err := merge.WithChangedForeignKeys(ctx, m.historyStore(), read.Root, head.Root)
 	if err != nil {
 		return err
 	}
@@ -31,7 +32,7 @@ func (r *Repo) checkDefinitions(ctx *sql.Context, d *draft, head *commit.Commit)
 	if err != nil || len(relinked)+len(redefined) == 0 {
 		return err
 	}
-	used, err := d.Footprint.UsedTables(ctx, m.historyStore(), d.Base, d.Root)
+	used, err := merge.UsedTables(ctx, d.Footprint, m.historyStore(), d.Base, d.Root)
 	for _, name := range used {
 		clash := func(what string) error {
 			return d.changedSince(&table.ClashError{Clashes: []string{"table " + name + ": another transaction " + what}})
@@ -73,7 +74,7 @@ func (m merging) redefinedBy(ctx context.Context, c *commit.Commit) (own []strin
 		return nil, err
 	}
 	for i, parent := range parents {
-		names, err := table.Redefined(ctx, m.historyStore(), parent.Root, c.Root)
+		names, err := merge.Redefined(ctx, m.historyStore(), parent.Root, c.Root)
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/overlap"
 )
 
 // A replay compares two states, and so misses a row that was changed and changed back, as a lock row is. So a transaction
@@ -239,11 +240,11 @@ func (r *rivals) checkMove(ctx *sql.Context, d *draft, moved move) error {
 	}
 	step, err := r.stepOf(ctx, d, moved)
 	if err == nil && inFootprint {
-		err = d.Footprint.Check(ctx, r.storeOf(d), step.From, step.To)
+		err = overlap.CheckFootprint(ctx, d.Footprint, r.storeOf(d), step.From, step.To)
 	}
 	if err == nil && inEdits {
 		if err = d.build(ctx); err == nil {
-			err = table.CheckOverlap(ctx, r.storeOf(d), table.Step{From: d.Base, To: d.Root}, step)
+			err = overlap.Check(ctx, r.storeOf(d), table.Step{From: d.Base, To: d.Root}, step)
 		}
 	}
 	if isRowClash(err) {
@@ -255,7 +256,7 @@ func (r *rivals) checkMove(ctx *sql.Context, d *draft, moved move) error {
 // listOwnKeys is for a draft whose edits were in trees before it was made.
 func (r *rivals) listOwnKeys(ctx context.Context, d *draft) (err error) {
 	if d.Touched == nil && d.Base != d.Root {
-		d.Touched, err = table.TouchedBy(ctx, r.storeOf(d), table.Step{From: d.Base, To: d.Root})
+		d.Touched, err = overlap.TouchedBy(ctx, r.storeOf(d), table.Step{From: d.Base, To: d.Root})
 	}
 	return err
 }
@@ -269,7 +270,7 @@ func (r *rivals) touchedBy(ctx context.Context, d *draft, moved move) (touch, er
 	if err != nil {
 		return t, err
 	}
-	if t.keys, err = table.TouchedBy(ctx, r.storeOf(d), step); err == nil {
+	if t.keys, err = overlap.TouchedBy(ctx, r.storeOf(d), step); err == nil {
 		r.touches.set(moved, t)
 	}
 	return t, err
@@ -283,7 +284,7 @@ func (r *rivals) withWhereabouts(ctx *sql.Context, d *draft, moved move, t touch
 	if err != nil {
 		return t, err
 	}
-	if t.whereabouts, err = table.WhereaboutsOf(ctx, r.storeOf(d), step); err == nil {
+	if t.whereabouts, err = overlap.WhereaboutsOf(ctx, r.storeOf(d), step); err == nil {
 		r.touches.set(moved, t)
 	}
 	return t, err
@@ -313,7 +314,7 @@ func (r *rivals) checkFootprint(ctx *sql.Context, view repo.View, c *Checkout, h
 	}
 	if d.Rivals != nil {
 		return r.check(ctx, view, &d)
-	} else if err := d.Footprint.Check(ctx, r.storeOf(&d), c.Commit.Root, head); err != nil {
+	} else if err := overlap.CheckFootprint(ctx, d.Footprint, r.storeOf(&d), c.Commit.Root, head); err != nil {
 		return d.changedSince(err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/overlap"
 )
 
 // The log's positions are cut into windows, at several levels, and a summary says what all moves of a branch in one window
@@ -46,16 +47,16 @@ type summary struct {
 
 // joinSummaries takes the latest first.
 func joinSummaries(parts []summary) (all summary) {
-	var keys, whereabouts []table.Touched
+	var keys, whereabouts []overlap.Touched
 	for _, part := range parts {
 		keys, all.locks, all.after = append(keys, part.keys), all.locks|part.locks, part.after
 		if part.whereabouts != nil {
-			whereabouts = append(whereabouts, table.Touched(part.whereabouts))
+			whereabouts = append(whereabouts, overlap.Touched(part.whereabouts))
 		}
 	}
-	all.keys = table.JoinTouched(keys, maxSummaryBytes)
+	all.keys = overlap.JoinTouched(keys, maxSummaryBytes)
 	if len(whereabouts) == len(parts) {
-		all.whereabouts = table.Whereabouts(table.JoinTouched(whereabouts, maxSummaryBytes))
+		all.whereabouts = overlap.Whereabouts(overlap.JoinTouched(whereabouts, maxSummaryBytes))
 	}
 	return all
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/overlap"
 )
 
-func rowNumbered(name string, number reflog.Position) table.Touched {
-	return table.Touched{{Table: name, Keys: [][]byte{binary.BigEndian.AppendUint64(nil, uint64(number))}}}
+func rowNumbered(name string, number reflog.Position) overlap.Touched {
+	return overlap.Touched{{Table: name, Keys: [][]byte{binary.BigEndian.AppendUint64(nil, uint64(number))}}}
 }
 
 // summarizeRows is for a branch whose move at each position changes the row of t with that number.
@@ -31,7 +31,7 @@ func (ss *summaries) summarizeRows(whole stretch, fails func() bool) {
 }
 
 // cost counts the summaries that a check looks at, and lists the stretches that it is left with.
-func (ss *summaries) cost(whole stretch, own table.Touched) (looks int, doubted []stretch) {
+func (ss *summaries) cost(whole stretch, own overlap.Touched) (looks int, doubted []stretch) {
 	doubted = slices.Collect(ss.inDoubt(reflog.Ref{}, whole, func(s summary) bool {
 		looks++
 		return !s.keys.MayMeet(own)

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/overlap"
 )
 
 const (
@@ -15,12 +16,14 @@ const (
 
 // touch is what a move did.
 type touch struct {
-	keys table.Touched
+	keys overlap.Touched
 	// whereabouts is nil until a footprint has needed it.
-	whereabouts table.Whereabouts
+	whereabouts overlap.Whereabouts
 }
 
-func (t touch) bytes() int           { return touchBytes + t.keys.Bytes() + table.Touched(t.whereabouts).Bytes() }
+func (t touch) bytes() int {
+	return touchBytes + t.keys.Bytes() + overlap.Touched(t.whereabouts).Bytes()
+}
 func (touch) generationBytes() int   { return touchesBytes }
 func (summary) generationBytes() int { return summariesBytes }
 

@@ -9,15 +9,16 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // branches reads what a merge must know of the commits between its base and its sides.
-func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit) (b table.Branches, err error) {
-	b = table.Branches{Base: base.Root, Ours: ours.Root, Theirs: theirs.Root}
+func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit) (b merge.Branches, err error) {
+	b = merge.Branches{Base: base.Root, Ours: ours.Root, Theirs: theirs.Root}
 	if !m.inFull {
 		thorough := m
 		thorough.inFull = true
-		b.InFull = func(ctx context.Context) (table.Branches, error) { return thorough.branches(ctx, base, ours, theirs) }
+		b.InFull = func(ctx context.Context) (merge.Branches, error) { return thorough.branches(ctx, base, ours, theirs) }
 	}
 	if b.ByUs, err = m.tracesBetween(ctx, base, ours); err == nil {
 		b.ByThem, err = m.tracesBetween(ctx, base, theirs)
@@ -28,7 +29,7 @@ func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit
 }
 
 // tracesBetween looks both ways, since the base of a revert or a cherry-pick need not be an ancestor.
-func (m merging) tracesBetween(ctx context.Context, base, side *commit.Commit) (both table.Traces, _ error) {
+func (m merging) tracesBetween(ctx context.Context, base, side *commit.Commit) (both merge.Traces, _ error) {
 	ahead, aheadErr := m.tracesSince(ctx, base, side)
 	both.Add(ahead)
 	behind, behindErr := m.tracesSince(ctx, side, base)
@@ -56,10 +57,10 @@ func (m merging) commit(
 }
 
 // tracesOf gives those that a commit made itself, and did not take from one of its parents.
-func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, error) {
+func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (merge.Traces, error) {
 	parents, err := commit.LoadParents(ctx, m.chunks, c)
 	if err != nil {
-		return table.Traces{}, err
+		return merge.Traces{}, err
 	}
 	own, err := m.tracesOver(ctx, c.Commit, parents)
 	if err != nil || !mayHideDrops(c) {
@@ -78,8 +79,8 @@ func mayHideDrops(c *commit.Commit) bool {
 
 // foreignStep takes a commit that mayHideDrops. Earlier releases did not mark their reverts either. So one is searched only
 // if it names nothing that it has made anew, and the commit whose change it may undo or redo may be Dolt's too.
-func (m merging) foreignStep(ctx context.Context, c, parent *commit.Commit) (table.ForeignStep, error) {
-	step := table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: c.IsForeign(), Doubts: doubtsIn(c.Message)}
+func (m merging) foreignStep(ctx context.Context, c, parent *commit.Commit) (merge.ForeignStep, error) {
+	step := merge.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: c.IsForeign(), Doubts: doubtsIn(c.Message)}
 	if !step.IsUntold || !step.IsRevert {
 		return step, nil
 	}
@@ -94,12 +95,12 @@ func (m merging) foreignStep(ctx context.Context, c, parent *commit.Commit) (tab
 }
 
 // foreignSteps takes the traces between the two commits, and like those looks both ways.
-func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) table.ForeignSteps {
+func (m merging) foreignSteps(base, side *commit.Commit, traces merge.Traces) merge.ForeignSteps {
 	if !traces.MayHideDrops {
 		return nil
 	}
-	return func(ctx context.Context) iter.Seq2[table.ForeignStep, error] {
-		return func(yield func(table.ForeignStep, error) bool) {
+	return func(ctx context.Context) iter.Seq2[merge.ForeignStep, error] {
+		return func(yield func(merge.ForeignStep, error) bool) {
 			for _, ends := range [][]*commit.Commit{{side, base}, {base, side}} {
 				for c, err := range commit.Landmarks(ctx, m.source(), ends[:1], ends[1:]) {
 					var parent *commit.Commit
@@ -107,7 +108,7 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) ta
 						parent, err = commit.Load(ctx, m.chunks, c.Parents[0])
 					}
 					if err != nil {
-						yield(table.ForeignStep{}, err)
+						yield(merge.ForeignStep{}, err)
 						return
 					} else if parent == nil {
 						continue
@@ -121,16 +122,16 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) ta
 	}
 }
 
-func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (table.Traces, error) {
+func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (merge.Traces, error) {
 	origins, _ := foldedIn(c.Message)
 	return ownTraces(ctx, m.historyStore(), c, parents, origins)
 }
 
 func ownTraces(
-	ctx context.Context, store table.Store, c serial.Commit, parents []*commit.Commit, origins []table.Origin,
-) (own table.Traces, _ error) {
+	ctx context.Context, store table.Store, c serial.Commit, parents []*commit.Commit, origins []merge.Origin,
+) (own merge.Traces, _ error) {
 	for i, parent := range parents {
-		found, err := table.TracesOf(ctx, store, stepOf(c, parent), origins...)
+		found, err := merge.TracesOf(ctx, store, stepOf(c, parent), origins...)
 		if err != nil {
 			return own, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 func TestASecondWalkReadsOnlyTheNewCommits(t *testing.T) {
@@ -54,7 +55,7 @@ func TestTheWalksOfManyRevertsReadEachCommitAboutOnce(t *testing.T) {
 		for i := range commits {
 			meta := commit.Meta{Message: strconv.Itoa(i)}
 			if i == marked {
-				meta.Message = withOrigins(meta.Message, []table.Origin{{Table: "t"}})
+				meta.Message = withOrigins(meta.Message, []merge.Origin{{Table: "t"}})
 			}
 			head, err = commit.Write(ctx, chunks, m.store.Cache.Nodes(), head.Root, meta, head)
 			require.NoError(t, err)
@@ -89,14 +90,14 @@ func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
 	for i := range commits {
 		var meta commit.Meta
 		if i == commits/2 {
-			meta.Message = withOrigins("", []table.Origin{{Table: "t"}})
+			meta.Message = withOrigins("", []merge.Origin{{Table: "t"}})
 		}
 		main, err = m.commit(ctx, main.Root, meta, main)
 		require.NoError(t, err)
 	}
 	m = afresh()
 	chunks.Calls()
-	merged, err := m.mergeRoots(ctx, main, old, table.Choices{})
+	merged, err := m.mergeRoots(ctx, main, old, merge.Choices{})
 	require.NoError(t, err)
 	_, err = m.commit(ctx, merged.Root, commit.Meta{}, main, old)
 	require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // A transaction often needs the traces of nearly the same commits again: when its merge is tried once more, and for each
@@ -23,7 +23,7 @@ const (
 // walk has the traces of the commits that head reaches and since does not.
 type walk struct {
 	since, head *commit.Commit
-	traces      table.Traces
+	traces      merge.Traces
 	// inFull says that it has read routine commits too.
 	inFull bool
 	// steps are the commits that have any, unless there are too many.
@@ -33,7 +33,7 @@ type walk struct {
 
 type step struct {
 	commit *commit.Commit
-	traces table.Traces
+	traces merge.Traces
 }
 
 func (w *walk) add(s step) {
@@ -46,7 +46,7 @@ func (w *walk) add(s step) {
 }
 
 // tracesSince gives those of the commits that head reaches and since does not. They are valid until the next call.
-func (m merging) tracesSince(ctx context.Context, since, head *commit.Commit) (traces table.Traces, _ error) {
+func (m merging) tracesSince(ctx context.Context, since, head *commit.Commit) (traces merge.Traces, _ error) {
 	if none, err := commit.IsAncestor(ctx, m.source(), head, since); none || err != nil {
 		return traces, err
 	}

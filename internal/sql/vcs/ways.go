@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // A way follows one line of commits. What a merge on it has brought from its other parent is one leg, as if it had been
@@ -21,7 +22,7 @@ import (
 type wayfinder struct {
 	merging
 	// brought is keyed by a merge and the parent from which it is seen.
-	brought map[[2]chunk.Addr][]table.Origin
+	brought map[[2]chunk.Addr][]merge.Origin
 	// known has the commits that the transaction's walks know, so that each of many reverts need not read the others again.
 	known map[chunk.Addr]*step
 	// isInPast says that its ways are the past of a leg, and need none of their own.
@@ -29,25 +30,25 @@ type wayfinder struct {
 }
 
 // lineage takes the traces between the two commits.
-func (m merging) lineage(base, side *commit.Commit, traces table.Traces) *table.Lineage {
-	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+func (m merging) lineage(base, side *commit.Commit, traces merge.Traces) *merge.Lineage {
+	return merge.NewLineage(func(ctx *sql.Context, inFull bool) (merge.Way, merge.Way, error) {
 		if !inFull && !traces.Reshape() {
-			return table.DirectWays(base.Root, side.Root)
+			return merge.DirectWays(base.Root, side.Root)
 		}
 		return m.wayfinder().ways(ctx, base, side, inFull)
 	})
 }
 
 // fullLineage is for commits whose traces are not known.
-func (m merging) fullLineage(base, side *commit.Commit) *table.Lineage {
-	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+func (m merging) fullLineage(base, side *commit.Commit) *merge.Lineage {
+	return merge.NewLineage(func(ctx *sql.Context, inFull bool) (merge.Way, merge.Way, error) {
 		return m.wayfinder().ways(ctx, base, side, inFull)
 	})
 }
 
 // Lineage relates the tables of two commits. The transaction must have resolved a name already.
-func (t *Tx) Lineage(from, to *commit.Commit) *table.Lineage {
-	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+func (t *Tx) Lineage(from, to *commit.Commit) *merge.Lineage {
+	return merge.NewLineage(func(ctx *sql.Context, inFull bool) (merge.Way, merge.Way, error) {
 		store := t.Committed()
 		m := merging{chunks: &scratch{under: store.Chunks}, store: store, walks: new([]*walk)}
 		return m.wayfinder().ways(ctx, from, to, inFull)
@@ -55,7 +56,7 @@ func (t *Tx) Lineage(from, to *commit.Commit) *table.Lineage {
 }
 
 func (m merging) wayfinder() wayfinder {
-	f := wayfinder{merging: m, brought: map[[2]chunk.Addr][]table.Origin{}, known: map[chunk.Addr]*step{}}
+	f := wayfinder{merging: m, brought: map[[2]chunk.Addr][]merge.Origin{}, known: map[chunk.Addr]*step{}}
 	for _, w := range *m.walks {
 		for i := range w.steps {
 			f.known[w.steps[i].commit.Addr] = &w.steps[i]
@@ -65,11 +66,11 @@ func (m merging) wayfinder() wayfinder {
 	return f
 }
 
-func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool) (behind, ahead table.Way, _ error) {
+func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool) (behind, ahead merge.Way, _ error) {
 	f.inFull = inFull
 	fork, err := commit.MergeBase(ctx, f.source(), base, side)
 	if errors.Is(err, commit.ErrUnrelated) {
-		return table.DirectWays(base.Root, side.Root, table.Leg{Step: table.Step{From: base.Root, To: side.Root}})
+		return merge.DirectWays(base.Root, side.Root, merge.Leg{Step: table.Step{From: base.Root, To: side.Root}})
 	} else if err != nil {
 		return behind, ahead, err
 	}
@@ -84,12 +85,12 @@ func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool
 }
 
 // way leads from a commit to one of its descendants.
-func (f wayfinder) way(ctx *sql.Context, from, to *commit.Commit) (table.Way, error) {
-	way := table.Way{From: from.Root}
+func (f wayfinder) way(ctx *sql.Context, from, to *commit.Commit) (merge.Way, error) {
+	way := merge.Way{From: from.Root}
 	from, fromErr := f.leap(ctx, from)
 	at, err := f.leap(ctx, to)
 	for err = cmp.Or(fromErr, err); err == nil && at.Height > from.Height; {
-		var leg *table.Leg
+		var leg *merge.Leg
 		if leg, at, err = f.stepBack(ctx, at, from); leg != nil {
 			way.Legs = append(way.Legs, *leg)
 		}
@@ -105,8 +106,8 @@ func (f wayfinder) way(ctx *sql.Context, from, to *commit.Commit) (table.Way, er
 const maxPast = 4096
 
 // past leads to a commit from the first of its history, or from maxPast landmarks before it.
-func (f wayfinder) past(ctx *sql.Context, to *commit.Commit) (table.Way, error) {
-	f.isInPast, f.inFull, f.brought = true, false, map[[2]chunk.Addr][]table.Origin{}
+func (f wayfinder) past(ctx *sql.Context, to *commit.Commit) (merge.Way, error) {
+	f.isInPast, f.inFull, f.brought = true, false, map[[2]chunk.Addr][]merge.Origin{}
 	from := to
 	for i := 0; i < maxPast && len(from.Parents) > 0; i++ {
 		parent, err := commit.Load(ctx, f.chunks, from.Parents[0])
@@ -114,7 +115,7 @@ func (f wayfinder) past(ctx *sql.Context, to *commit.Commit) (table.Way, error) 
 			from, err = f.leap(ctx, parent)
 		}
 		if err != nil {
-			return table.Way{}, err
+			return merge.Way{}, err
 		}
 	}
 	return f.way(ctx, from, to)
@@ -128,17 +129,17 @@ func (f wayfinder) leap(ctx context.Context, c *commit.Commit) (*commit.Commit, 
 }
 
 // stepBack gives a parent of c that descends from an ancestor, and the leg from it unless that is routine.
-func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*table.Leg, *commit.Commit, error) {
+func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*merge.Leg, *commit.Commit, error) {
 	parents, err := f.parentsOf(ctx, c)
 	if err != nil || len(parents) == 0 {
 		return nil, ancestor, err
 	}
-	var leg table.Leg
+	var leg merge.Leg
 	if len(parents) == 1 {
 		leg.Step, leg.TellsAll = stepOf(c.Commit, parents[0]), c.Mark != serial.Unmarked
 		leg.Origins, leg.Undoes = foldedIn(c.Message)
 		if leg.IsUnmarked = !leg.TellsAll; leg.IsRevert && leg.IsUnmarked && !f.isInPast {
-			leg.Past = func(ctx *sql.Context) (table.Way, error) { return f.past(ctx, parents[0]) }
+			leg.Past = func(ctx *sql.Context) (merge.Way, error) { return f.past(ctx, parents[0]) }
 		}
 	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
 		leg.Step = table.Step{From: parents[0].Root, To: c.Root}
@@ -147,11 +148,11 @@ func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*tabl
 	if err != nil {
 		return nil, nil, err
 	}
-	var traces table.Traces
+	var traces merge.Traces
 	if known := f.known[c.Addr]; known != nil && len(parents) == 1 {
 		traces = known.traces
 	} else {
-		traces, err = table.TracesOf(ctx, f.historyStore(), leg.Step, leg.Origins...)
+		traces, err = merge.TracesOf(ctx, f.historyStore(), leg.Step, leg.Origins...)
 	}
 	if leg.OnlyRows = traces.OnlyRows(); traces.IsRoutine() {
 		return nil, parents[0], err
@@ -181,13 +182,13 @@ func (f wayfinder) sortParents(ctx context.Context, parents []*commit.Commit, an
 }
 
 // broughtBy gives the origins of what a merge has brought to ours.
-func (f wayfinder) broughtBy(ctx *sql.Context, merge, ours, theirs *commit.Commit) ([]table.Origin, error) {
-	key := [2]chunk.Addr{merge.Addr, ours.Addr}
+func (f wayfinder) broughtBy(ctx *sql.Context, merged, ours, theirs *commit.Commit) ([]merge.Origin, error) {
+	key := [2]chunk.Addr{merged.Addr, ours.Addr}
 	if origins, known := f.brought[key]; known {
 		return origins, nil
 	}
 	f.inFull = false
-	shown, shownErr := table.TracesOf(ctx, f.historyStore(), table.Step{From: ours.Root, To: merge.Root})
+	shown, shownErr := merge.TracesOf(ctx, f.historyStore(), table.Step{From: ours.Root, To: merged.Root})
 	traces, err := f.tracesSince(ctx, ours, theirs)
 	if err = cmp.Or(shownErr, err); err != nil || !shown.Reshape() && !traces.Reshape() {
 		return nil, err
@@ -198,12 +199,12 @@ func (f wayfinder) broughtBy(ctx *sql.Context, merge, ours, theirs *commit.Commi
 	} else if err != nil {
 		return nil, err
 	}
-	to := func(side *commit.Commit) *table.Lineage {
-		return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+	to := func(side *commit.Commit) *merge.Lineage {
+		return merge.NewLineage(func(ctx *sql.Context, inFull bool) (merge.Way, merge.Way, error) {
 			return f.ways(ctx, base, side, inFull)
 		})
 	}
-	b := table.Branches{Base: base.Root, Ours: ours.Root, Theirs: theirs.Root, ToOurs: to(ours), ToTheirs: to(theirs)}
-	f.brought[key], err = b.Origins(ctx, f.historyStore(), merge.Root)
+	b := merge.Branches{Base: base.Root, Ours: ours.Root, Theirs: theirs.Root, ToOurs: to(ours), ToTheirs: to(theirs)}
+	f.brought[key], err = b.Origins(ctx, f.historyStore(), merged.Root)
 	return f.brought[key], err
 }

@@ -109,6 +109,35 @@ func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 	}
 }
 
+// HasPrunedEntries reports whether the file may have an entry that is not after s.After.
+func (s Segment) HasPrunedEntries() bool {
+	for frames := newScanner(s.File, files.HeaderSize, s.Size); !s.Resync && frames.offset < s.Size; {
+		f, err := frames.next()
+		if err != nil {
+			return true
+		} else if f.position() > s.After {
+			break
+		} else if f[kindAt] != stepFrame {
+			continue
+		}
+		if step, err := f.step(); err != nil || step.Entry != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// CopyItems writes the entries and bundles of a segment that is no resync, and nothing that only a replay needs.
+func (s Segment) CopyItems(w *Writer) error {
+	for item, err := range s.Items(s.After) {
+		if err != nil {
+			return err
+		}
+		w.AppendStep(item.Entry.Position, Step{Entry: item.Entry, Bundle: item.Bundle})
+	}
+	return nil
+}
+
 // nextItem reads one frame, and returns the zero Item if that does not go beyond a position.
 func (s Segment) nextItem(frames *scanner, after reflog.Position) (Item, error) {
 	start := frames.offset

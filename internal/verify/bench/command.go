@@ -23,7 +23,7 @@ type Command struct {
 // Help adds to the list of flags.
 func (*Command) Help() string {
 	return `Starts a cluster, loads generated map data, and changes and queries its branches through SQL. Every answer
-is checked, and a wrong one fails the run. The defaults want about 32 cores; docs/performance.md has the method.
+is checked, and a wrong one fails the run. The defaults want about 32 cores; docs/benchmark.md has the method.
 
 Scenarios:
 

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
@@ -138,6 +141,34 @@ func checkSlowDisks(t *testing.T, count int, slow ...int) {
 	}
 }
 
+// A statement needs chunks that the other voters could give at once.
+func TestSlowReadsOfAVotersDiskDelayNoClient(t *testing.T) {
+	var took time.Duration
+	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+		saved := g.w.graph.Tree(shape)
+		g.confirm(voters[0].process.write(saved.Chunks, g.move("saved", saved.Root)))
+		g.w.runFor(recovery)
+		p, began, isRead := voters[0].process, g.w.now, false
+		p.read.Store(int64(time.Second))
+		p.tasks.Go(func() {
+			view, err := p.group.Read(p.life, repo.Need{})
+			if err == nil {
+				_, err = view.Get(p.life, saved.Root)
+				view.Release()
+			}
+			p.tell(func() {
+				g.w.must(err, p.name, "read a chunk")
+				took, isRead = g.w.now-began, true
+			})
+		})
+		g.w.await("the chunk is read", time.Minute, func() bool { return isRead })
+		p.read.Store(0)
+	})
+	knownbug.Open(t, "slow-reads-hold-a-primarys-clients", "is not less than", func(t require.TestingT) {
+		require.Less(t, took, promptWrite)
+	})
+}
+
 func TestAStarvedLeaderGivesWay(t *testing.T) {
 	var slowest time.Duration
 	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
@@ -169,24 +200,57 @@ func TestSlowDisksOfAMinorityExcuseNothing(t *testing.T) {
 	}
 }
 
+// keepNothing makes the followers read through, and returns the voter that the relay asks.
+func (g *realGroup) keepNothing() (parent *realVoter) {
+	for _, n := range g.w.nodes {
+		n.keep(only())
+	}
+	g.w.runFor(5 * time.Second)
+	followed := hostOf(g.w.nodes[0].process.followed())
+	return g.voters[slices.IndexFunc(g.voters, func(v *realVoter) bool { return v.name == followed })]
+}
+
+// createUncached leaves the chunks of a new branch on the voters alone.
+func (g *realGroup) createUncached(writer *realVoter) {
+	g.confirm(writer.process.create())
+	g.w.awaitCurrent(g.w.nodes...)
+	for _, n := range g.w.nodes {
+		n.process.collect(true)
+		n.spoilCache(func(_ dice, path string, _ []byte) error { return os.Truncate(path, 0) }) // a removed file is still open
+	}
+}
+
 // The relay has had no word of the power loss, so it still asks that voter first.
 func TestAnEmptyVoterPassesOnTheReadsOfFollowers(t *testing.T) {
 	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
-		w := g.w
-		relay, replica := w.nodes[0], w.nodes[1]
-		relay.keep(only())
-		replica.keep(only())
-		w.runFor(5 * time.Second)
-		g.confirm(voters[0].process.create())
-		w.awaitCurrent(w.nodes...)
-		for _, n := range w.nodes {
-			n.process.collect(true)
-			n.spoilCache(remove)
-		}
-		parent := voters[slices.IndexFunc(voters, func(v *realVoter) bool { return v.name == hostOf(relay.process.followed()) })]
+		parent := g.keepNothing()
+		g.createUncached(voters[0])
 		parent.wipe()
 		parent.start()
-		w.checkReads(replica)
+		g.w.checkReads(g.w.nodes[1])
+	})
+}
+
+func TestAReadWaitsForTheOnlyVoterThatHasItsChunks(t *testing.T) {
+	withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+		w, parent := g.w, g.keepNothing()
+		others := slices.DeleteFunc(slices.Clone(voters), func(v *realVoter) bool { return v == parent })
+		sound, behind := others[0], others[1]
+		behind.crash(false)
+		w.runFor(10 * time.Second)
+		g.createUncached(parent)
+		tx := w.nodes[1].process.begin()
+		sound.crash(false)
+		parent.wipe()
+		parent.start()
+		behind.start()
+		w.runFor(3 * time.Second)
+		w.after(3*time.Second, sound.start)
+		w.finish(tx)
+		w.await("the voter is back", time.Minute, func() bool { return sound.process != nil })
+		knownbug.Open(t, "lagging-voters-say-chunks-are-gone", "got it from no upstream", func(t require.TestingT) {
+			require.NoError(t, tx.err)
+		})
 	})
 }
 

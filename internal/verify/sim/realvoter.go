@@ -49,6 +49,8 @@ type realVoter struct {
 	// usualSync is how long a sync takes, unless logSync or storeSync is more.
 	usualSync          time.Duration
 	logSync, storeSync atomic.Int64
+	// read is how long each read of a file takes.
+	read atomic.Int64
 	// hasLostData lasts from the loss of its disk until it has recovered.
 	hasLostData bool
 	clock       bootClock
@@ -135,7 +137,7 @@ func (v *realVoter) start() {
 	}
 	w := v.w
 	p := &voterProcess{realVoter: v, w: w, program: w.newProgram(v.name, status.Primary), unwellAt: w.now}
-	disk := errorfs.Wrap(v.disk, errorfs.InjectorFunc(p.delaySync))
+	disk := errorfs.Wrap(v.disk, errorfs.InjectorFunc(p.delayDisk))
 	p.store = w.openSyncingStore(v.name, disk, true, voterSyncInterval)
 	exchange := transfer.New(transfer.Options{Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}})
 	memory := filepath.Join(v.dir, memoryDir)
@@ -174,8 +176,11 @@ func filler(ctx context.Context, stage chunk.ReadWriter) (chunk.Addr, error) {
 // tell has the director do something with a task's result, unless the process is killed first.
 func (p *voterProcess) tell(do func()) { p.w.post(func() { p.whenAwake(do) }) }
 
-// delaySync comes before each use of the disk, so a power loss during a sync loses all of it.
-func (p *voterProcess) delaySync(op errorfs.Op) error {
+// delayDisk comes before each use of the disk, so a power loss during a sync loses all of it.
+func (p *voterProcess) delayDisk(op errorfs.Op) error {
+	if delay := p.read.Load(); delay > 0 && op.Kind == errorfs.OpFileReadAt {
+		parallel.Sleep(p.life, time.Duration(delay))
+	}
 	if p.isUp.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 		slow := &p.storeSync
 		if strings.HasPrefix(op.Path, wal.DirIn(dataDir)) {

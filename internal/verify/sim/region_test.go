@@ -100,9 +100,9 @@ func (r *region) watch() {
 	}
 }
 
-func (r *region) lagOf(n *node) time.Duration {
-	if position := n.process.store.Head().Position; position < r.primary.truth.head() {
-		return r.now - r.primary.truth.after(position).at
+func (w *world) lagOf(n *node) time.Duration {
+	if position := n.process.store.Head().Position; position < w.primary.truth.head() {
+		return w.now - w.primary.truth.after(position).at
 	}
 	return 0
 }

@@ -1,7 +1,7 @@
 # A deputy at the leader
 
 **Problem.** With voters 80 ms apart and writers of one row at all three, that row took 29 updates a second, and a write to another row of its branch 487 ms. The targets
-are 50 and 100. A voter [borrowed the whole branch](more-work-in-the-queue.md#second-runs) for its second runs, and kept it for four round trips.
+are 50 and 100. A voter [borrowed the whole branch](../../more-work-in-the-queue.md#second-runs) for its second runs, and kept it for four round trips.
 
 | Option | |
 |---|---|
@@ -61,7 +61,7 @@ From the same runs, as medians of 7 in ms.
 | A transaction at another voter, or a write there while others write | **246** | 170 |
 
 The last is one round trip for the view and two for the commit. To begin such a transaction on an unconfirmed view would fail it whenever its own client had just written
-by a quicker way. To let the voter count its own disk and the leader's as the majority has [the costs found before](proposing-on-a-premise.md#options). The first [was tried later](a-transaction-at-a-distant-voter.md).
+by a quicker way. To let the voter count its own disk and the leader's as the majority has [the costs found before](../../proposing-on-a-premise.md#options). The first [was tried later](a-transaction-at-a-distant-voter.md).
 
 ## Merges with near voters
 

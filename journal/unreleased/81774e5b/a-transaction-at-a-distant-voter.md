@@ -13,7 +13,7 @@ The roofline is 160 while the leader must know of a commit before anyone is told
 
 | Design | |
 |---|---|
-| [The voter and the leader are the majority for a read](proposing-on-a-premise.md) | Built and kept: 333 ms to 245 |
+| [The voter and the leader are the majority for a read](../../proposing-on-a-premise.md) | Built and kept: 333 ms to 245 |
 | Begin on an unconfirmed view, and commit on the premise that nothing was written since | Built, in the commit "Try beginning a transaction unconfirmed at any distant voter", and taken back. See below |
 | The same, and run the statements again if the view was behind | Not built. It would end most failures, but not the long tail. The client has seen counts and keys that the second run would have to match |
 | The voter counts its own disk and the leader's as the majority for a write | Not built. It alone gives 165 ms under load, and for transactions that read. But every read would wait for entries that only that voter knows to be committed, and a leader could take none back. It changes what "committed" means in Raft's library, in fencing and in promotion |

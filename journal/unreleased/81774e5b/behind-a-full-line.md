@@ -6,7 +6,7 @@ replicas and their relay behind 300 kB/s.
 ## The problem
 
 A model-run storm put a relay and nine replicas behind a line of 2 MB/s, wrote about 110 MB in 80 s, and kept striking the relay and the couriers. It had
-119 violations of availability, and some nodes were not whole minutes later. 826f1151 had halved that, and [was taken back](bugs/relay-shuns-a-blameless-upstream.md).
+119 violations of availability, and some nodes were not whole minutes later. 826f1151 had halved that, and [was taken back](../../bugs/relay-shuns-a-blameless-upstream.md).
 
 **The limit.** The writes alone take about two thirds of the line. Whatever a courier takes while the relay is away crosses again for the relay. So a backlog is forced.
 Stale nodes, and a third copy, are not.
@@ -38,7 +38,7 @@ Each row has a test in `sim/fullline_test.go` or `sim/region_test.go`, but for t
 | A relay that had been paused was asked last for 30 s, so every replica asked its far spare | 5.3 copies | A region's entrance is forgiven when it is chosen: under 2.2 |
 | Replicas left a deaf relay, came back during an election, and blamed the region's link | 10 s on a relay without a route | A parent that says it has no route shows nothing about the link |
 | A flood of commits under 2 KiB, each on another branch, was never detached | 2.8 s after 7 s, and growing | They have a window of their own: under 1 s. One row of `main` is then read through, like the flood |
-| [A download that left one source ended another's detour](bugs/download-ends-another-upstreams-detour.md) | stuck | |
+| [A download that left one source ended another's detour](../../bugs/download-ends-another-upstreams-detour.md) | stuck | |
 | A returning relay pushed old bundles, which its replicas then asked of their courier, and that of afar | not whole after 20 s; a test failed in 2 of 84 runs | Unneeded pushes are refused, and a request names its position: whole in 3 s; 0 of 96 |
 | Prefetches went on from a far source that the node had left. This is the likely cause of what was seen | 23 MB in 35 s | They move with the parent. Warming uses only the entrance |
 

@@ -1,7 +1,7 @@
 # Figures after showing first
 
 All are from an idle machine with 32 cores, in three runs that alternate with `db34dfc`. The first two tables are of `ca1d868f`. In its second and third run the host
-kept the cores waiting for 37 and 41 s, and in the third of `db34dfc` for 68 s. "Before" is from [the last such figures](figures-after-datagrams-and-patches.md).
+kept the cores waiting for 37 and 41 s, and in the third of `db34dfc` for 68 s. "Before" is from [the last such figures](../../figures-after-datagrams-and-patches.md).
 
 ## Real edits
 
@@ -69,5 +69,5 @@ These are of `33b14230`, on loopback, with 100 MB and 2,000 branches. No run had
 | The worst of them | 405, 395, 500 | 1,012; 1,111; 845 |
 
 The p99 of small changes was worse in each pair, by much only in the third, in which the generator itself ran up to 30 ms late. The worst changeset
-is 240 processes that rebuild the same chunks on 32 cores. The [collapse behind the packet forwarder](the-wires-share-of-the-tail.md#the-other-rows)
+is 240 processes that rebuild the same chunks on 32 cores. The [collapse behind the packet forwarder](../../the-wires-share-of-the-tail.md#the-other-rows)
 does not appear here, but neither do its commits of 700 kB or its capped links, so it remains unexplained.

@@ -107,12 +107,12 @@ A copy that lacks one column and has a new one stays refused. The `INSERT ... SE
 
 ### A required column beside new rows
 
-This stays refused, since there is no right value. Filling in zero [was a bug](bugs/merge-invents-values.md). The branch is not stranded: it runs the same migration and fills its
+This stays refused, since there is no right value. Filling in zero [was a bug](../../bugs/merge-invents-values.md). The branch is not stranded: it runs the same migration and fills its
 own rows, which a test now holds for both usual forms.
 
 ### Transactions
 
-A transaction's replay takes none of this. It still clashes with any change of schema or name, for [the reasons that `ALTER` does not merge](altering-a-busy-table.md).
+A transaction's replay takes none of this. It still clashes with any change of schema or name, for [the reasons that `ALTER` does not merge](../../altering-a-busy-table.md).
 
 ### What went wrong
 

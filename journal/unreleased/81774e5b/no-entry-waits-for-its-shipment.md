@@ -1,6 +1,6 @@
 # No entry waits for its shipment
 
-Links have real packets, 80 ms, 100 Mbit/s and 1% loss. "The mix" is as in [one link for every size](one-link-for-every-size.md). Its sizes and times had one
+Links have real packets, 80 ms, 100 Mbit/s and 1% loss. "The mix" is as in [one link for every size](../../one-link-for-every-size.md). Its sizes and times had one
 seed in each comparison. The runs are single, so the figures are rough. Times are p99 in ms.
 
 ## The problem
@@ -36,7 +36,7 @@ took 426 ms where it needs 230.
 | A hold of 600 ms, as in `456b09e1` | 416 | 874; 736 | 697 |
 | A hold of 20 ms | 433 | 574 | |
 | 20 ms, and the upstream sends no long record until earlier shipments are sent | 371 | 765 | |
-| **No hold**, with [other cures](the-wires-share-of-the-tail.md) | | 798 | 767; 559 |
+| **No hold**, with [other cures](../../the-wires-share-of-the-tail.md) | | 798 | 767; 559 |
 
 The host took 74 s of CPU from the last row's three runs, and under 4 from each other pair. At 50 a second, with a limit of 158, the first two gave 268 and 266. With no
 hold it was 294 and 319, beside other clusters on that machine. For 1 MB on one link the medians were 168, 158 and, with no hold, 154.

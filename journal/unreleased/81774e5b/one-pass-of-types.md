@@ -2,7 +2,7 @@
 
 ## The problem
 
-After [the rule of collations](one-rule-of-collations.md) and [the table of comparisons](one-table-of-comparisons.md), a type was
+After [the rule of collations](../../one-rule-of-collations.md) and [the table of comparisons](one-table-of-comparisons.md), a type was
 still settled in many places. The places of floats had two walks over each plan, and three more for recursions, upserts and the
 result. The NULLs of outer joins, whole conditions and user variables had one each. Operands were converted when their node was about
 to run, the clock got its digits among the comparisons, and a recursion's own columns got their types while subqueries were planned.
@@ -39,7 +39,7 @@ Throwaway scripts recorded rows, column types, errors, warnings and plans from f
 MySQL 9.6: 52,800 statements of comparisons, 137,700 about places, NULLs, conditions, members, variables and definitions, 8,000
 recursions, and 1,000 procedures that Dolt had stored. No check, default or formula gave another value.
 
-The aim was that no answer changes. About 300 of the 137,700 did, since [the walks had been wrong](bugs/types-differ-by-statement.md)
+The aim was that no answer changes. About 300 of the 137,700 did, since [the walks had been wrong](../../bugs/types-differ-by-statement.md)
 where they disagreed. Keeping that would have taken a special case for each. Four in five are MySQL's answers now. Most others are what
 a plain `SELECT` always gave for that expression, and so show its rare differences from MySQL:
 

@@ -11,7 +11,7 @@ formulas had a second list of them, and `NULLIF` a third. To learn what happens 
 | Option | Why, or why not |
 |---|---|
 | One function from two types to the type in which they compare | MySQL has none. A constant beside a `YEAR` column is a year, but not in a list that has a number. A text beside a date is a date in `BETWEEN`, and a text in `CASE`. The form and the constants count too |
-| Convert once, inside the [pass for collations](one-rule-of-collations.md) | Some conversions must come before an index is chosen, and others would hide the column from it. Stored formulas must also keep a smaller set |
+| Convert once, inside the [pass for collations](../../one-rule-of-collations.md) | Some conversions must come before an index is chosen, and others would hide the column from it. Stored formulas must also keep a smaller set |
 | Apply all rules to an expression before its parent | A rule makes new comparisons of a list, which the later rules must see. And the rule for dates changes types that earlier rules would then read |
 | **One table of rules by forms, and a list of rules for each stage** | Chosen. It can be shown to change no answer |
 

@@ -1,18 +1,18 @@
 # Real machines, with packets of 1,500 bytes
 
-The [earlier runs on real machines](real-machines.md) had packets of 60,000 bytes, six replicas to a machine, and no datagrams.
+The [earlier runs on real machines](../../real-machines.md) had packets of 60,000 bytes, six replicas to a machine, and no datagrams.
 
 ## The questions
 
 One machine of 32 cores has left these open.
 
-1. [240 replicas behind capped links collapsed](the-wires-share-of-the-tail.md#the-other-rows) at commits of 700 kB, with one process carrying all packets.
+1. [240 replicas behind capped links collapsed](../../the-wires-share-of-the-tail.md#the-other-rows) at commits of 700 kB, with one process carrying all packets.
    Was that the product or the forwarder? How long do one row, 100 kB, 1 MB, real edits and 520 MB take to replicas that have their own cores and uplinks?
    Is the tail at 200 changes a second the design's or the shared cores'? One region of 40 replicas is the smallest cluster that shows a relay's fan-out, and
    also times 40 empty replicas. The last of 240 needs all six regions.
 2. Do the promises hold among 240 replicas when machines really lose power, with datagrams on, UDP blocked now and then, and writes at followers? That needs
    a machine for each voter and relay, but replicas may share.
-3. [1,000 replicas, five hops deep](a-thousand-replicas.md#what-only-separate-machines-can-answer): the tail, the work of a relay and of the leader, and an election.
+3. [1,000 replicas, five hops deep](../../a-thousand-replicas.md#what-only-separate-machines-can-answer): the tail, the work of a relay and of the leader, and an election.
 
 ## The machines, and what they cost
 
@@ -52,7 +52,7 @@ $bench --scenario big-commit --import 480MB --commits 10/s --duration 27s   # 52
 Commits of 1 MB caused no collapse. But the mix at 200 a second did, in one region of 40: the relay showed each change after 0.1 s, and its replicas after up to 20.
 The relay's uplink was full, at 118 to 128 MB/s, while the replicas sent each other less every second, and at last nothing.
 
-A replica whose [near courier](one-link-for-every-size.md#couriers-for-long-records) was late took its own copy, for 4 s and then ever longer. Seven copies of 7 MB a second fit the relay's link, and
+A replica whose [near courier](../../one-link-for-every-size.md#couriers-for-long-records) was late took its own copy, for 4 s and then ever longer. Seven copies of 7 MB a second fit the relay's link, and
 forty do not. So a moment's delay made a few leave, which made the couriers late, which made the rest leave. Two more rules kept it so. A replica was referred only once it had
 caught up. And one that was 256 entries behind dropped the small records, which came only from the relay, and then blamed its courier.
 
@@ -112,7 +112,7 @@ The same three runs, by the medians of the stages:
 | 40 of 2 cores | 21.7, 19.9 | 86/260, 86/195 | 57/100, 57/87 | |
 | 40 of 4 cores, no queries | 12.2 | 88/208 | 57/79 | |
 
-It was 45 to 53 s in [the last series](real-machines.md). **The target of 16 s is missed,** and small edits were within 50 ms of quiet in two runs of three. The slowest machine of the rings needs 14.8 s
+It was 45 to 53 s in [the last series](../../real-machines.md). **The target of 16 s is missed,** and small edits were within 50 ms of quiet in two runs of three. The slowest machine of the rings needs 14.8 s
 for these bytes with nothing else to do, and a cascade goes at the pace of its slowest. With 4 cores the limit was the leader's link, which carries three copies. Two cores were too few for the tunnel and the node together.
 
 ## 40 empty replicas
@@ -162,7 +162,7 @@ was ready again, by the checker's clock. Blocked UDP and partitions among replic
 All 249 nodes served the last write with no operator. All six violations were at replicas with `accept_writes`.
 
 - Five branch operations that named a commit got error 1297, "the transaction began before it had filled in its log". Each came 41 to 80 s after that replica had been wiped and had taken a snapshot.
-  `Tx.CheckLog` gives that error when the log has grown backwards since the view was opened, and the engine tries a statement again once, if it has left no trace. A procedure had always left one, which [is mended](bugs/branch-at-a-hash-is-refused-while-the-log-fills.md). The run was not repeated.
+  `Tx.CheckLog` gives that error when the log has grown backwards since the view was opened, and the engine tries a statement again once, if it has left no trace. A procedure had always left one, which [is mended](../../bugs/branch-at-a-hash-is-refused-while-the-log-fills.md). The run was not repeated.
 - One check that reads the latest got no answer in 15 s. It began while all six relays were cut off, and its replica changed parents five times as they came back. The cause is not known.
 
 A first start was given up after five minutes, and not judged. The first power loss had emptied the voters' configuration files, which my script had copied without `sync`. The deployment guide now says so.
@@ -170,7 +170,7 @@ That start had 48,000 lookups a second, which kept the checker's machine four fi
 
 ## 1,000 replicas and a million branches
 
-Only seven of [the twelve regions](a-thousand-replicas.md) could be had: Virginia with the voters, São Paulo, Oregon, Tokyo, Sydney, Frankfurt and Mumbai. Round trips were 42 to 220 ms with 1% loss, and Sydney's replicas five hops deep.
+Only seven of [the twelve regions](../../a-thousand-replicas.md) could be had: Virginia with the voters, São Paulo, Oregon, Tokyo, Sydney, Frankfurt and Mumbai. Round trips were 42 to 220 ms with 1% loss, and Sydney's replicas five hops deep.
 A region's two relays shared a machine of 4 cores, and its 143 replicas seven such. Voters had 8 cores. The program was that of the faults. The generator checked 14 replicas, and no answer was wrong.
 
 **Starting them all empty went badly, and that is the product's fault. It is not mended.** Replicas whose own relays were still copying borrowed the first that was ready, and stayed with it. So 793 took a snapshot of 50 MB each

@@ -42,7 +42,7 @@ for 81% of the time, and the stages before it waited for it. Seconds for a GB, a
 | **All** | **1.92** |
 
 The other serial stages took 1.0 (the source's walk), 0.55 (sending), 0.4 (receiving; 1.3 without the fourth row), 0.95 (the receiver's writes) and 0.8 (reading those back).
-So 1 GB/s needs a spool in several files or [none](unreleased/a-copy-is-the-packs.md), the two changes that were taken back, and then a little more from three stages. Why a write costs three times
+So 1 GB/s needs a spool in several files or [none](../a-copy-is-the-packs.md), the two changes that were taken back, and then a little more from three stages. Why a write costs three times
 what `dd` pays was not found. Memory that the virtual machine touches for the first time is my guess.
 
 ## Sharing after a short log

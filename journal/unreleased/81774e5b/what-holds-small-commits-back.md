@@ -1,6 +1,6 @@
 # What holds small commits back
 
-This is the fourth try, after [two on a busy machine](commits-a-second.md) and [one on idle cores](small-commits-on-idle-cores.md). **Nothing in it gained more than the noise,
+This is the fourth try, after [two on a busy machine](../../commits-a-second.md) and [one on idle cores](../../small-commits-on-idle-cores.md). **Nothing in it gained more than the noise,
 nothing was kept, and the three targets are given up.**
 
 | Three runs beside PostgreSQL 18 | Ours | PostgreSQL | Cost | Target |
@@ -33,7 +33,7 @@ The first and the last stage are remainders. Of Raft's share, a sync is 0.65, th
 | The log's writer yields to the acknowledgement before its next sync | none | 4,380; 4,490 |
 | Those together | | 3,940; 4,310 |
 | **From the turn into Raft without waking the writer:** those, and four threads that stay awake to write, pack and propose | writing the commit: 910 to 220, but 540 to reach a thread | 4,160; 4,440 |
-| The same with [the crew](a-crew-for-bursts.md) | | 1,690; 3,580 |
+| The same with [the crew](../../a-crew-for-bursts.md) | | 1,690; 3,580 |
 | No yield when the turn is passed | the wait for the turn: 7,300 | 2,870; 2,890 |
 | Unchanged, on the second machine | | 5,250; 4,820; 4,950; 4,410 |
 | Writers spin for the lock under which commits are written | writing the commit: 520 to 210 | 5,100; 5,350 |
@@ -62,7 +62,7 @@ the syncs of five nodes on one disk take the gain. I did not find out why they s
 | | 520 | 170 | 170 | 630 | 380 | 180 | 830 | 2,880 |
 
 The stages are means and the total a median, so the remainders are rough. The roofline is the sync and six messages at about 150 µs: 1.5 ms, which leaves 0.2 for all work.
-The third try built three designs, and [has their gains](small-commits-on-idle-cores.md#one-row). It measured 2.5 to 2.65 ms on other machines. The two builds were not run side by side.
+The third try built three designs, and [has their gains](../../small-commits-on-idle-cores.md#one-row). It measured 2.5 to 2.65 ms on other machines. The two builds were not run side by side.
 
 Two bounds say that no further one reaches 1.7. On the first machine, where it took 3.25 ms, it took 2.63 while no core was allowed to sleep, 2.75 with no disk, and 2.25 with both.
 

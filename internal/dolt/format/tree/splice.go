@@ -18,7 +18,7 @@ func PartsFor(edits int) int {
 // them. Each part also writes a path of nodes that are thrown away, so it must have enough others to be worth that.
 func partsForNodes(nodes int) int {
 	const nodesPerSeam, nodesWorthAPart = 2, 16
-	if parts := min(int(math.Sqrt(float64(nodes/nodesPerSeam))), nodes/nodesWorthAPart); parts > 1 {
+	if parts := min(int(math.Sqrt(float64(nodes/nodesPerSeam))), nodes/parallel.Grain(nodesWorthAPart)); parts > 1 {
 		return min(parts, parallel.ReadyWays())
 	}
 	return 1

@@ -116,6 +116,12 @@ func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (t
 	return t, m.audit.Run(ctx, storage, t)
 }
 
+// Unchecked is Tree without the audit, for whoever checks the tree itself.
+func (m Map) Unchecked(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
+	m.audit = nil
+	return m.Tree(ctx, storage, index)
+}
+
 // Sorted is Tree for a search or an edit, since another release of Dolt may have ordered it otherwise.
 func (m Map) Sorted(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
 	t, err := m.Tree(ctx, storage, index)

@@ -24,6 +24,8 @@ import (
 type reading struct {
 	// value is the same for keys that SQL calls equal, and place for those that the stored order does.
 	value, place []byte
+	// start is the beginning of value without its lengths, and so is alike for values that begin alike.
+	start []byte
 }
 
 func (w *Writer) read(ctx context.Context, key tuple.Tuple) (reading, error) {
@@ -41,7 +43,9 @@ func read(ctx context.Context, storage *Storage, index *layout.Index, key tuple.
 		}
 		r.place = index.Order[i].AppendSortKey(r.place, field)
 		if field == nil || !scalar.IsLenient(part.Compared) && !scalar.IsLenient(part.Codec.Type) {
+			known := len(r.value)
 			r.value = index.Order[i].AppendSortKey(r.value, field)
+			r.extendStart(r.value[known:])
 			continue
 		}
 		text, err := part.Codec.Content(ctx, storage, field)
@@ -50,8 +54,16 @@ func read(ctx context.Context, storage *Storage, index *layout.Index, key tuple.
 		}
 		weights := textorder.Of(scalar.TextCollation(part.Compared)).AppendKey(nil, string(text))
 		r.value = append(binary.AppendUvarint(r.value, uint64(len(weights))+1), weights...) // NULL has the 0
+		r.extendStart(weights)
 	}
 	return r, ctx.Err()
+}
+
+// maxStartBytes leaves room for a Digest in the edge of a range.
+const maxStartBytes = 112
+
+func (r *reading) extendStart(more []byte) {
+	r.start = append(r.start, more[:min(len(more), maxStartBytes-len(r.start))]...)
 }
 
 // Digest is the same for the keys of a unique index that SQL calls equal, and for no others.
@@ -60,8 +72,18 @@ type Digest [16]byte
 // DigestOf reads the blobs of a key.
 func DigestOf(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (Digest, error) {
 	r, err := read(ctx, storage, index, key)
-	return xxh3.Hash128(r.value).Bytes(), err
+	return r.digest(), err
 }
+
+// OrderedDigestOf puts the start of the value before its Digest. So the range between two of them has only values that lie
+// between those, or begin like one of them.
+func OrderedDigestOf(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) ([]byte, error) {
+	r, err := read(ctx, storage, index, key)
+	digest := r.digest()
+	return append(r.start, digest[:]...), err
+}
+
+func (r *reading) digest() Digest { return xxh3.Hash128(r.value).Bytes() }
 
 // Inlined gives the declared fields of a stored key as a writer has them. It is nil if they are too long for a key.
 func Inlined(ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple) (_ tuple.Tuple, err error) {

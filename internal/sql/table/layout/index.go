@@ -34,6 +34,8 @@ type Index struct {
 	// HasJSONText reports that a field is the text of a part of a document. Dolt spells very large and very small
 	// numbers otherwise there, so the entries of those are out of place.
 	HasJSONText bool
+	// mayBeMiscomputed reports that it is searched, though for a rare row Dolt stores another key than we compute.
+	mayBeMiscomputed bool
 	// HasPrefix reports that some field holds only the start of its column.
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
@@ -143,6 +145,7 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 	if index.Unique {
 		l.describeEquality(index)
 	}
+	index.mayBeMiscomputed = index.Searchable && (index.HasJSONText || slices.ContainsFunc(computed, l.dropsSpaces))
 	return index, nil
 }
 
@@ -244,10 +247,11 @@ func (l *Layout) InDoubt(index *Index) bool {
 //     edits all of them by the row that it read from one. Without a primary key it finds each row by its hash, and so
 //     only leaves entries, which reads pass over.
 //   - Releases up to 49fb151c may have written the row's key in the order of the columns: see deriveKeyColumns.
+//   - Dolt keeps the trailing spaces of a virtual CHAR, and indexes a date in a document as it was before it was stored.
 func (l *Layout) MayDisagree(index *Index) bool {
 	inDoubt := func(ix *Index) bool { return ix.doubt != nil && !ix.FullText }
 	return !l.Keyless && index.unwritable == "" && (inDoubt(l.Primary) || slices.ContainsFunc(l.Indexes, inDoubt) ||
-		!slices.IsSorted(index.KeyColumns[len(index.Columns):]))
+		!slices.IsSorted(index.KeyColumns[len(index.Columns):]) || index.mayBeMiscomputed)
 }
 
 func (l *Layout) keyField(index *Index, i, position int) KeyField {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -101,6 +102,10 @@ func (l *Layout) collationsRead(e sqlparser.Expr) (collations []sql.CollationID)
 		return true, nil
 	}, e) // it fails only if the visit does
 	return collations
+}
+
+func (l *Layout) dropsSpaces(position int) bool {
+	return l.Columns[position].Codec.Type.Type() == sqltypes.Char
 }
 
 func (l *Layout) unquotesJSON(position int) (found bool) {

@@ -1,0 +1,240 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/coding"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Where ours has another schema than base or theirs, each of their changes is restated in it before it is merged.
+
+// convertChange restates a change in the layout of ours, unless that would lose a value.
+func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if coder := r.coders[r.theirs.Layout]; coder != nil && theirs.Exists() {
+		if base.Exists() {
+			err = r.refuseDroppedEdit(ctx, coder, base, theirs)
+		} else {
+			err = r.refuseDoubtfulLoss(theirs)
+		}
+	}
+	if err != nil {
+		return base, theirs, err
+	}
+	return r.convertBoth(ctx, base, theirs)
+}
+
+func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coding.Coder, base, theirs layout.Row) error {
+	for i, column := range r.theirs.Layout.Columns {
+		if same, err := coder.Same(ctx, i, base, theirs); err != nil {
+			return err
+		} else if !same && !column.Generated && sameColumn(r.theirs.Layout, i, r.ours.Layout) < 0 {
+			advice, err := r.adviseOnEdit(ctx, i, base)
+			return cmp.Or(err, error(rowClash("one side changed "+column.Name+" and the other dropped that column"+advice)))
+		}
+	}
+	return nil
+}
+
+// refuseDoubtfulLoss takes a new row. It may lose its value in a dropped column, but not in one that may live on.
+func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
+	l := r.theirs.Layout
+	hasValue := func(at int) bool { return at >= 0 && !l.Columns[at].Generated && theirs.At(l.Columns[at].Place) != nil }
+	for _, column := range r.byUs.doubtful {
+		namesake := r.ours.Layout.ColumnByName(l.Columns[column.at].Name)
+		isSucceeded := hasValue(column.heir) || namesake >= 0 && hasValue(sameColumn(r.ours.Layout, namesake, l))
+		if hasValue(column.at) && !isSucceeded {
+			return lostValueClash(&l.Columns[column.at], r.advice[l.Columns[column.at].Tag])
+		}
+	}
+	return nil
+}
+
+func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if base, theirs, err = r.withoutMisfits(ctx, base, theirs); err != nil {
+		return base, theirs, err
+	}
+	converted, added, err := r.convert(ctx, r.base.Layout, r.start, base, nil)
+	if err == nil && added != nil {
+		converted, err = r.recallAdded(ctx, base, converted, added)
+	}
+	if err != nil {
+		return base, theirs, err
+	}
+	if added != nil || r.coders[r.theirs.Layout] == nil || !theirs.Exists() { // so it needs no default
+		theirs, _, err = r.convert(ctx, r.theirs.Layout, r.writer.Coder, theirs, added)
+		return converted, theirs, err
+	} else if err := r.findFresh(ctx); err != nil {
+		return base, theirs, err
+	}
+	restated, values, err := r.convert(ctx, r.theirs.Layout, r.fresh, theirs, nil)
+	if err == nil && values != nil && r.dropInvented(r.theirs.Layout, values) {
+		restated, _, err = r.convert(ctx, r.theirs.Layout, r.fresh, theirs, values)
+	}
+	return converted, restated, err
+}
+
+// convert restates a row in our layout, with the defaults of a coder, and also returns its values.
+func (r *rowMerger) convert(
+	ctx *sql.Context, from *layout.Layout, defaults *coding.Coder, row layout.Row, added sql.Row,
+) (layout.Row, sql.Row, error) {
+	if r.coders[from] == nil || !row.Exists() {
+		return row, nil, nil
+	}
+	values, err := convertValues(ctx, r.coders[from], defaults, row, added)
+	if err != nil {
+		return row, nil, err
+	}
+	converted, err := r.writer.Coder.EncodeUnchecked(ctx, values, layout.Row{})
+	if err == nil && r.ours.Layout.Keyless {
+		converted = table.WithCopies(converted, tuple.Copies(row.Value))
+	}
+	return converted, values, err
+}
+
+// convertValues gives those of a row in another layout. Columns that from lacks come from added if that is not nil,
+// so that a default such as UUID() does not look like a change.
+func convertValues(ctx *sql.Context, from, to *coding.Coder, row layout.Row, added sql.Row) (sql.Row, error) {
+	old, err := from.Decode(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	values := make(sql.Row, len(to.Layout.Columns))
+	copy(values, added)
+	var missing, widened []int
+	for i := range to.Layout.Columns {
+		is, position := &to.Layout.Columns[i], sameColumn(to.Layout, i, from.Layout)
+		if position < 0 || is.Generated && !table.HasSameFormula(*is, from.Layout.Columns[position]) {
+			if added == nil || is.Generated {
+				missing = append(missing, i)
+			}
+			continue
+		}
+		values[i] = old[position]
+		if was := &from.Layout.Columns[position]; was.SQLType != is.SQLType && !layout.Widens(was.Codec.Type, is.Codec.Type) {
+			widened = append(widened, i)
+			if values[i], err = table.ModifiedValue(ctx, values[i], was, is); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if missing, err = to.Outdated(ctx, missing, widened); err != nil {
+		return nil, err
+	}
+	return values, to.Compute(ctx, values, missing)
+}
+
+// refuseOldValues takes a row's versions in our layout. Neither side may give a value to a column that the other has replaced.
+func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) error {
+	const replaced = "dropped that column and added one of the same name"
+	const emptied = "emptied that column in one commit, which may have dropped it and added it again, or may have brought back an earlier one"
+	const copied = "replaced that column by one that did not have exactly its values"
+	var emptiedByUs, copiedByUs, emptiedByThem, copiedByThem []int
+	for _, at := range r.byUs.emptied {
+		if slices.Contains(r.byUs.inexact, at) {
+			copiedByUs = append(copiedByUs, at)
+		} else {
+			emptiedByUs = append(emptiedByUs, at)
+		}
+	}
+	for _, at := range r.byThem.emptied {
+		switch own := sameColumn(r.theirs.Layout, at, r.ours.Layout); {
+		case own < 0 || slices.Contains(r.byUs.replaced, own):
+		case slices.Contains(r.byThem.inexact, at):
+			copiedByThem = append(copiedByThem, own)
+		default:
+			emptiedByThem = append(emptiedByThem, own)
+		}
+	}
+	return cmp.Or(
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.replaced, base, theirs, ours, replaced)),
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, emptiedByUs, base, theirs, ours, emptied)),
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, copiedByUs, base, theirs, ours, copied)),
+		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, copiedByThem, base, ours, theirs, copied)),
+		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, emptiedByThem, base, ours, theirs, emptied)))
+}
+
+// refuseValuesIn refuses an edit that gives some columns a value which the other side's row lacks.
+func (r *rowMerger) refuseValuesIn(ctx *sql.Context, columns []int, base, edited, other layout.Row, othersDeed string) (err error) {
+	if len(columns) == 0 || !edited.Exists() || table.SameRow(other, edited) {
+		return nil
+	}
+	if !base.Exists() {
+		if base, err = withDefaults(ctx, r.writer.Coder, edited, columns); err != nil {
+			return err
+		}
+	}
+	for _, i := range columns {
+		kept, err := r.writer.Coder.Same(ctx, i, base, edited)
+		if err == nil && !kept && other.Exists() {
+			kept, err = r.writer.Coder.Same(ctx, i, other, edited)
+		}
+		if err != nil {
+			return err
+		} else if column := &r.ours.Layout.Columns[i]; !kept {
+			return rowClash("one side set " + column.Name + ", and the other " + othersDeed + r.advice[column.Tag])
+		}
+	}
+	return nil
+}
+
+// withoutOldValues takes a change of theirs in our layout. A column that ours has replaced gets the value that it began
+// with, in the row of base, and in theirs unless they have changed it. So only what ours wrote there looks like an edit.
+func (r *rowMerger) withoutOldValues(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if len(r.byUs.replaced) == 0 || !base.Exists() || r.ours.Layout.Keyless && r.standIn == nil {
+		return base, theirs, nil
+	}
+	var kept []int
+	for _, i := range r.byUs.replaced {
+		if !theirs.Exists() {
+			break
+		}
+		if same, err := r.writer.Coder.Same(ctx, i, base, theirs); err != nil {
+			return base, theirs, err
+		} else if same {
+			kept = append(kept, i)
+		}
+	}
+	if base, err = withDefaults(ctx, r.start, base, r.byUs.replaced); err != nil || kept == nil {
+		return base, theirs, err
+	}
+	begun, err := r.start.Decode(ctx, base)
+	if err != nil {
+		return base, theirs, err
+	}
+	values, err := r.start.Decode(ctx, theirs)
+	if err != nil {
+		return base, theirs, err
+	}
+	for _, i := range kept {
+		values[i] = begun[i]
+	}
+	theirs, err = recomputed(ctx, r.start, values, nil, kept)
+	return base, theirs, err
+}
+
+// withDefaults gives a row as it would be if the columns at some positions had been added to it.
+func withDefaults(ctx *sql.Context, coder *coding.Coder, row layout.Row, positions []int) (layout.Row, error) {
+	values, err := coder.Decode(ctx, row)
+	if err != nil {
+		return row, err
+	}
+	return recomputed(ctx, coder, values, positions, nil)
+}
+
+// recomputed encodes a row once the fresh columns have their defaults, and the formulas follow those and the changed ones.
+func recomputed(ctx *sql.Context, coder *coding.Coder, values sql.Row, fresh, changed []int) (layout.Row, error) {
+	outdated, err := coder.Outdated(ctx, fresh, changed)
+	if err == nil {
+		err = coder.Compute(ctx, values, outdated)
+	}
+	if err != nil {
+		return layout.Row{}, err
+	}
+	return coder.EncodeUnchecked(ctx, values, layout.Row{})
+}

@@ -1,0 +1,252 @@
+package merge
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Pairing is the user's word that a column of a merge's base is called New on the side that has changed the table's columns.
+// New is empty if the column is gone.
+type Pairing struct{ Table, Old, New string }
+
+const (
+	bareName    = "[^.=`]+"
+	pairingName = "(" + bareName + "|`(?:[^`]|``)+`)"
+)
+
+var (
+	pairingSyntax = regexp.MustCompile("^" + pairingName + `\.` + pairingName + "=" + pairingName + "?$")
+	needsNoQuotes = regexp.MustCompile("^" + bareName + "$")
+)
+
+// ParsePairings reads values of the form TABLE.OLD=NEW. As in SQL, letter case does not matter, and backticks quote a name.
+func ParsePairings(texts []string) (pairings []Pairing, _ error) {
+	for _, text := range texts {
+		names := pairingSyntax.FindStringSubmatch(text)
+		if names == nil {
+			return nil, fmt.Errorf("--column takes TABLE.OLD=NEW, or TABLE.OLD= for a column that is gone, and not %q; "+
+				"put a name that has a dot, a backtick or = in backticks", text)
+		}
+		pairings = append(pairings, Pairing{unquoteName(names[1]), unquoteName(names[2]), unquoteName(names[3])})
+	}
+	return pairings, nil
+}
+
+func unquoteName(name string) string {
+	if !strings.HasPrefix(name, "`") {
+		return name
+	}
+	return strings.ReplaceAll(name[1:len(name)-1], "``", "`")
+}
+
+func quoteName(name string) string {
+	if name == "" || needsNoQuotes.MatchString(name) {
+		return name
+	}
+	return "`" + strings.ReplaceAll(name, "`", "``") + "`"
+}
+
+// String gives the flag as a literal of SQL.
+func (p Pairing) String() string {
+	flag := "--column=" + quoteName(p.Table) + "." + quoteName(p.Old) + "=" + quoteName(p.New)
+	return "'" + strings.NewReplacer("'", "''", `\`, `\\`).Replace(flag) + "'"
+}
+
+func (p Pairing) errorf(format string, args ...any) error {
+	return fmt.Errorf("%v: %s", p, fmt.Sprintf(format, args...))
+}
+
+// Unused is the error for a merge that has had no rows to carry from one version of the table to another.
+func (p Pairing) Unused() error {
+	return p.errorf("there is nothing to pair, unless one side has changed the columns of %s and the other its rows", p.Table)
+}
+
+// heedPairings lets the user's word outrank what the lineages have guessed.
+func (t *trio) heedPairings() error {
+	isOwn := func(p Pairing) bool { return strings.EqualFold(p.Table, t.nameInFlags) }
+	own := slices.DeleteFunc(slices.Clone(t.pairings), func(p Pairing) bool { return !isOwn(p) })
+	if len(own) == 0 || t.byUs.sources == nil {
+		return nil
+	}
+	base, ours, theirs := t.base.Layout, t.ours.Layout, t.theirs.Layout
+	byUs, byThem := t.byUs.changesColumns(base, ours), t.byThem.changesColumns(base, theirs)
+	if !byUs && !byThem {
+		byUs, byThem = len(t.byUs.emptied) > 0, len(t.byThem.emptied) > 0
+	}
+	if !byUs && !byThem {
+		return own[0].Unused()
+	}
+	byBoth, areAlike := byUs && byThem, hasSameNames(ours, theirs) && slices.Equal(t.byUs.sources, t.byThem.sources)
+	for _, p := range own {
+		var err error
+		if byBoth {
+			byUs, byThem, err = t.sidesInDoubt(p, areAlike)
+		}
+		if byUs && err == nil {
+			err = t.byUs.heed(p, base, ours, byThem)
+		}
+		if byThem && err == nil {
+			err = t.byThem.heed(p, base, theirs, byUs)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	t.pairings = slices.DeleteFunc(t.pairings, isOwn)
+	t.statedSources[t.name] = [2][]int{slices.Clone(t.byUs.sources), slices.Clone(t.byThem.sources)}
+	return nil
+}
+
+func hasSameNames(a, b *layout.Layout) bool {
+	return slices.EqualFunc(a.Columns, b.Columns, func(a, b layout.Column) bool { return a.Name == b.Name })
+}
+
+// sidesInDoubt gives those of which a pairing speaks, if both have changed the columns. It speaks of both only if they seem to
+// have done the same with that column.
+func (t *trio) sidesInDoubt(p Pairing, areAlike bool) (byUs, byThem bool, _ error) {
+	source := t.base.Layout.ColumnByName(p.Old)
+	byUs, byThem = !t.byUs.surelyKeeps(source), !t.byThem.surelyKeeps(source)
+	if areAlike && byUs == byThem {
+		return true, true, nil
+	}
+	var guesses []string
+	for k, side := range t.sides {
+		guesses = append(guesses, "")
+		if at := slices.Index(k.sources, source); at >= 0 && source >= 0 {
+			guesses[len(guesses)-1] = side.Layout.Columns[at].Name
+		}
+	}
+	if byUs == byThem && (!byUs || guesses[0] != guesses[1]) {
+		return false, false, p.errorf("both sides have changed the columns of %s, in different ways, and it is not known which is meant", t.name)
+	}
+	return byUs, byThem, nil
+}
+
+// surelyKeeps takes a position in the base.
+func (k *kinship) surelyKeeps(source int) bool {
+	at := slices.Index(k.sources, source)
+	return at >= 0 && !k.isGained(at) && !slices.Contains(k.emptied, at) && !k.unsure && !k.isCopiedTwice
+}
+
+// changesColumns reports whether a side has, or may have, other columns than the base.
+func (k *kinship) changesColumns(base, side *layout.Layout) bool {
+	return !hasSameNames(base, side) || !slices.Equal(k.sources, table.AllColumns(base)) || len(k.replaced)+len(k.inexact) > 0 ||
+		k.unsure || k.isCopiedTwice
+}
+
+// heed takes one pairing. If both sides have the new type, no edit is converted, so that type may be narrower.
+func (k *kinship) heed(p Pairing, base, side *layout.Layout, isOnBothSides bool) error {
+	source, at := base.ColumnByName(p.Old), side.ColumnByName(p.New)
+	switch {
+	case source < 0:
+		return p.errorf("the table had no column %s before its columns were changed", p.Old)
+	case slices.Contains(k.stated, source):
+		return p.errorf("another --column is about the same column")
+	case p.New == "":
+	case at < 0:
+		return p.errorf("the table has no column %s after its columns were changed", p.New)
+	case slices.Contains(k.stated, k.sources[at]):
+		return p.errorf("another --column leads to the same column")
+	case side.Columns[at].Generated && !base.Columns[source].Generated:
+		return p.errorf("%s is generated, so it can take no value", p.New)
+	case !isOnBothSides && losesValues(&base.Columns[source], &side.Columns[at]):
+		return p.errorf("the type %s does not hold every value of %s", side.Columns[at].Codec.Type, base.Columns[source].Codec.Type)
+	}
+	guessed := slices.Index(k.sources, source)
+	if guessed >= 0 {
+		k.sources[guessed] = -1
+	}
+	if at >= 0 {
+		if ousted := k.sources[at]; ousted >= 0 {
+			k.unplaced = append(k.unplaced, ousted)
+		}
+		k.sources[at] = source
+	}
+	for _, positions := range []*[]int{&k.replaced, &k.emptied, &k.inexact} {
+		*positions = slices.DeleteFunc(*positions, func(i int) bool { return i == guessed || i == at })
+	}
+	k.doubtful = slices.DeleteFunc(k.doubtful, func(c doubtfulColumn) bool { return c.at == source })
+	k.unplaced = slices.DeleteFunc(k.unplaced, func(i int) bool { return i == source })
+	k.stated = append(k.stated, source)
+	return nil
+}
+
+// maxAdvised bounds the new columns that one clash offers for an old one.
+const maxAdvised = 4
+
+// advise gives, by the base's tags, the words that name the flag for each column in doubt.
+func (t *trio) advise() map[uint64]string {
+	advice := map[uint64]string{}
+	for k, side := range t.sides {
+		for source := range k.baseColumns {
+			guessed := slices.Index(k.sources, source)
+			isDoubtful := slices.ContainsFunc(k.doubtful, func(c doubtfulColumn) bool { return c.at == source })
+			if !isDoubtful && !slices.Contains(k.unplaced, source) && !slices.Contains(slices.Concat(k.replaced, k.emptied), guessed) {
+				continue
+			}
+			old := &t.base.Layout.Columns[source]
+			advice[old.Tag] = t.adviceFor(old, side.Layout, guessed, k.isGained)
+		}
+	}
+	return advice
+}
+
+// adviceFor offers the guessed successor of a column, if that is not -1, and its other possible homes in a side.
+func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, guessed int, mayBeHome func(at int) bool) string {
+	var flags []string
+	for at, column := range side.Columns {
+		isFit := !column.Generated && !losesValues(old, &column)
+		if isFit && (at == guessed || mayBeHome(at) && len(flags) < maxAdvised) {
+			flags = append(flags, Pairing{t.nameInFlags, old.Name, column.Name}.String()+" if it lives on there, or ")
+		}
+	}
+	return fmt.Sprintf(" (give %s%v if it is gone)", strings.Join(flags, ""), Pairing{t.nameInFlags, old.Name, ""})
+}
+
+// refuseUnpaired is for a side whose columns cannot be paired at all, until the user has stated each one in doubt.
+func (t *trio) refuseUnpaired() error {
+	for k, side := range t.sides {
+		reason := "one commit either exchanged the names of its columns or loaded it anew"
+		if !k.unsure && !k.isCopiedTwice {
+			continue
+		} else if !k.unsure {
+			reason = "one side replaced a column by a copy, and dropped that too or gave the old name to another"
+		}
+		var flags []string
+		for _, source := range k.inDoubt(t.base.Layout) {
+			// The guessed pairing is not offered, since that is what may cross columns.
+			offer := Pairing{t.nameInFlags, t.base.Layout.Columns[source].Name, "NEW"}
+			if side.Layout.ColumnByName(offer.Old) >= 0 {
+				offer.New = offer.Old
+			}
+			if !slices.Contains(k.stated, source) {
+				flags = append(flags, offer.String())
+			}
+		}
+		if flags != nil {
+			return rowClash(reason + " (say what each column is called now, if it lives on, as in " + strings.Join(flags, ", ") + ")")
+		}
+	}
+	return nil
+}
+
+// inDoubt lists the base's columns that a side which is unsure, or isCopiedTwice, may have paired wrongly.
+// A key of one column is not among them, since a table whose key is paired otherwise clashes anyway.
+func (k *kinship) inDoubt(base *layout.Layout) []int {
+	all := slices.DeleteFunc(table.AllColumns(base), func(source int) bool {
+		return len(base.Columns) > 1 && !base.Keyless && slices.Equal(base.Primary.Declared, []int{source})
+	})
+	copied := slices.DeleteFunc(slices.Clone(all), func(source int) bool {
+		was := &k.baseColumns[source]
+		return !was.born && slices.ContainsFunc(k.columns, func(is columnLife) bool { return !is.born && is.tag == was.tag })
+	})
+	if k.unsure || len(copied) == 0 {
+		return all
+	}
+	return copied
+}

@@ -1,0 +1,151 @@
+package merge
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// A revert does not show how far back it went. A later merge assumes that it brings back what was dropped last, with the
+// same tags. The revert knows better, from the way that leads from the commit which it restores, and tells where the two differ.
+
+// Revert describes the commit of a merge whose message says that it is one.
+type Revert struct {
+	// SinceTheirs leads from theirs, to which it goes back, to ours.
+	SinceTheirs *Lineage
+	// Undoes is as in Leg.
+	Undoes bool
+}
+
+// revivals names the columns that a revert brings back, where a later merge would take them for others.
+func (t *broughtTable) revivals(ctx *sql.Context, store table.Store, revert *Revert) (origins []Origin, _ error) {
+	restored := slices.DeleteFunc(table.AllColumns(t.theirs.Layout), func(theirs int) bool { return !t.restores(theirs) })
+	if revert == nil || len(restored) == 0 {
+		return nil, nil
+	}
+	was, is, err := revert.SinceTheirs.ownLives(ctx, store, named{t.name, t.theirs}, t.ours)
+	if err != nil || is == nil {
+		return nil, err
+	}
+	leg := Leg{Step: table.Step{IsRevert: true}, Undoes: revert.Undoes, TellsAll: true}
+	isWhole := t.ours.Contents == nil
+	assumed := pairColumns(is.table.Layout, t.Layout, isWhole && !is.returnsWithTags(t.Contents, leg), nil)
+	for _, theirs := range restored {
+		at, life := t.Layout.ColumnByTag(t.theirs.Layout.Columns[theirs].Tag), &was.columns[theirs]
+		if life.born {
+			continue
+		}
+		column := &t.Layout.Columns[at]
+		say := func(kind OriginKind, text string) {
+			origins = append(origins, Origin{Kind: kind, Table: t.name, Column: column.Name, Text: text})
+		}
+		isIt := func(c columnLife) bool { return !c.born && c.tag == life.tag }
+		switch source := slices.IndexFunc(is.columns, isIt); {
+		case !isWhole || source == assumed[at]:
+		case source >= 0:
+			say(Continues, is.table.Layout.Columns[source].Name)
+		default:
+			say(AddedAgain, "")
+		}
+		dropped := slices.IndexFunc(is.buried, func(b buriedColumn) bool { return isIt(b.columnLife) })
+		if dropped < 0 {
+			continue
+		}
+		tag := is.buried[dropped].lastTag()
+		if tag != column.Tag || t.takesPlaceOfCopy(theirs) || dropped != is.revived(column, t.Contents, true, leg) {
+			say(BroughtBack, strconv.Itoa(slices.Index(is.buriedWith(tag), dropped)))
+		}
+		if tag != column.Tag {
+			say(DroppedWithTag, strconv.FormatUint(tag, 10))
+		}
+	}
+	return origins, nil
+}
+
+// restores reports whether the result has a column of theirs that the base lacks.
+func (t *broughtTable) restores(theirs int) bool {
+	switch {
+	case t.Layout.ColumnByTag(t.theirs.Layout.Columns[theirs].Tag) < 0:
+		return false
+	case t.byThem.sources == nil:
+		return t.ours.Contents == nil
+	}
+	return t.byThem.sources[theirs] < 0 || slices.Contains(t.byThem.replaced, theirs) || t.takesPlaceOfCopy(theirs)
+}
+
+func (t *broughtTable) takesPlaceOfCopy(theirs int) bool {
+	sources := t.byThem.sources
+	return sources != nil && sources[theirs] >= 0 && t.base.Layout.Columns[sources[theirs]].Tag != t.theirs.Layout.Columns[theirs].Tag
+}
+
+// returnsWithTags takes a table that gets the vacant name of this one. A revert restores it with the tags that it had.
+// If it has no other names than this one, those are surer: this one may have been loaded anew.
+func (l *tableLife) returnsWithTags(later *table.Contents, leg Leg) bool {
+	isUnknown := func(c layout.Column) bool { return l.table.Layout.ColumnByName(c.Name) < 0 }
+	return leg.IsRevert && table.ShareTag(l.table.Layout, later.Layout) && slices.ContainsFunc(later.Layout.Columns, isUnknown)
+}
+
+// returnsInDoubt is for a revert that tells nothing. If names and tags disagree, the tags hold only if they are the first ones.
+func (l *tableLife) returnsInDoubt(later *table.Contents, leg Leg) bool {
+	if !leg.IsRevert || leg.TellsAll || slices.ContainsFunc(leg.Origins, func(o Origin) bool { return o.Kind == Continues }) {
+		return false
+	}
+	old := l.table.Layout
+	wasRetagged := !slices.EqualFunc(l.columns, old.Columns, func(life columnLife, c layout.Column) bool { return life.tag == c.Tag })
+	return passesTag(old, later.Layout) && (wasRetagged || !l.returnsWithTags(later, leg))
+}
+
+// noteStranger takes a table that gets the name of this one. If a revert restores it with other tags, the two were created
+// under different names, as if a rename had put it there.
+func (l *tableLife) noteStranger(later *table.Contents, leg Leg) {
+	l.displaced = l.displaced || leg.IsRevert && !table.ShareTag(l.table.Layout, later.Layout)
+}
+
+// leavesOpen takes a column that seems new, and has taken the place of a namesake with another tag. It may be a copy of that,
+// unless the leg tells where it came from. To have brought back one that this way has never lost tells nothing.
+func (l Leg) leavesOpen(column *layout.Column) bool {
+	_, isBroughtBack := l.says(BroughtBack, column)
+	return isBroughtBack || !l.TellsAll && len(l.Origins) == 0
+}
+
+// weighFirstTags corrects a pairing by names, for a commit that tells nothing. If that has made the table just what it was
+// at first, the tags hold. A revert that has not, and whose names and tags disagree, may have undone an exchange of names.
+func (l *columnLives) weighFirstTags(sources []int, later *table.Contents, leg Leg) {
+	for i := range l.buried { // which may be back, though no message says that this is a revert
+		l.buried[i].mayBeRenamed = l.buried[i].mayBeRenamed || table.SameContents(l.first, later)
+	}
+	for i, column := range later.Layout.Columns {
+		switch at := l.withFirstTag(column.Tag); {
+		case at < 0 || at == sources[i]:
+		case table.SameContents(l.first, later):
+			if rival := slices.Index(sources, at); rival >= 0 {
+				sources[rival] = -1
+			}
+			sources[i] = at
+		case leg.IsRevert && (sources[i] >= 0 || slices.Contains(sources, at)):
+			l.unsure = true
+		}
+	}
+}
+
+func (l *columnLives) withFirstTag(tag uint64) int {
+	return slices.IndexFunc(l.columns, func(c columnLife) bool { return !c.born && c.tag == tag })
+}
+
+// withFirstTags completes the result of pairColumns for a revert that tells nothing. If it undoes a reload, a column gets its
+// first tag back.
+func (l *columnLives) withFirstTags(sources []int, later *table.Contents, leg Leg) []int {
+	for i, column := range later.Layout.Columns {
+		if sources[i] >= 0 || !leg.IsRevert || leg.TellsAll || len(leg.Origins) > 0 {
+			continue
+		}
+		if at := l.withFirstTag(column.Tag); !slices.Contains(sources, at) {
+			sources[i] = at
+		}
+	}
+	return sources
+}

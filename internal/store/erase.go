@@ -1,0 +1,136 @@
+package store
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/segment"
+)
+
+// An erasure is a full pass after which no file has any garbage. It replaces files as every pass does, and overwrites
+// none, so a crash leaves the old ones or the new. See journal/bugs/full-collection-keeps-deleted-text.md.
+
+// erase takes several passes if the disk has no room to copy all packs at once. It ends with one that gets no further.
+func (c *collector) erase(ctx context.Context, opts CollectOptions) (total Collected, _ error) {
+	for unerased := math.MaxInt; ; unerased = total.FilesWithoutRoom {
+		result, err := c.collect(ctx, opts)
+		result.EntriesPruned += total.EntriesPruned
+		result.ChunksRemoved += total.ChunksRemoved
+		result.BytesFreed += total.BytesFreed
+		result.ChunksExamined = max(result.ChunksExamined, total.ChunksExamined)
+		if total = result; err != nil {
+			return total, err
+		}
+		if err := c.erasePrunedEntries(ctx, &total); err != nil {
+			return total, err
+		}
+		total.FilesInUse, err = c.awaitReplacedFiles(ctx)
+		if err != nil || total.FilesWithoutRoom == 0 || total.FilesWithoutRoom >= unerased {
+			return total, err
+		}
+	}
+}
+
+// erasePrunedEntries writes those segments again that begin with entries which the log no longer has.
+func (c *collector) erasePrunedEntries(ctx context.Context, result *Collected) error {
+	s := c.store
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	sealed, held, err := s.seal(ctx)
+	if err != nil {
+		return err
+	}
+	defer held.release()
+	var made heldFiles
+	defer made.release()
+	copies := map[*files.File]segment.Segment{}
+	for _, seg := range slices.Concat(sealed.Resynced, sealed.Log) {
+		if !seg.HasPrunedEntries() {
+			continue
+		}
+		if seg.Size > s.space.forCopies() {
+			result.FilesWithoutRoom++
+			continue
+		}
+		copied, err := s.writeSegment(seg.CopyItems)
+		if err != nil {
+			return s.noteDamage(err)
+		}
+		made.add(copied.File)
+		copied.After, copied.Last = seg.After, seg.Last
+		copies[seg.File] = copied
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	return s.flusher.commit(ctx, func(next *catalog) {
+		for _, segments := range [][]segment.Segment{next.Resynced, next.Log} {
+			for i, seg := range segments {
+				if copied, found := copies[seg.File]; found {
+					segments[i] = copied
+				}
+			}
+		}
+	})
+}
+
+// awaitReplacedFiles gives readers a moment to let go of the packs and segments that the catalog does not name. It
+// returns how many are left.
+func (c *collector) awaitReplacedFiles(ctx context.Context) (int, error) {
+	const patience, interval = 2 * time.Second, 20 * time.Millisecond
+	s := c.store
+	left, err := s.dir.List()
+	for deadline := time.Now().Add(patience); err == nil; {
+		var found []files.Name
+		found, err = s.dir.List()
+		unnamed := map[files.Name]bool{}
+		for _, name := range found {
+			unnamed[name] = name.Kind != files.Index
+		}
+		for f := range s.state.Load().saved.files() {
+			delete(unnamed, f.Name)
+		}
+		left = slices.DeleteFunc(left, func(name files.Name) bool { return !unnamed[name] })
+		if len(left) == 0 || s.opts.SyncInterval == 0 || time.Now().After(deadline) {
+			break
+		} else if !parallel.Sleep(ctx, interval) {
+			return len(left), ctx.Err()
+		}
+	}
+	return len(left), err
+}
+
+// erasure is what a pass needs to leave no garbage in any pack.
+type erasure struct {
+	// room is what it may still copy of packs that are not wasteful.
+	room int64
+	// rebased has the packs with a record that loses its base. That record tells of the base, so it must go too.
+	rebased map[uint32]bool
+	// left has the packs that keep garbage for want of room.
+	left map[uint32]bool
+}
+
+// newErasure leaves the disk short of being tight if it can, since that would shorten the cluster's log.
+func newErasure(space *space) *erasure {
+	spare, reserve := space.spare()
+	return &erasure{room: max(spare-space.tightBelow(), reserve) / 2, rebased: map[uint32]bool{}, left: map[uint32]bool{}}
+}
+
+// wants reports whether a pack has any byte that does not live. A failed write or a crash can leave some beyond its Size.
+func (e *erasure) wants(p packFile) bool {
+	size, err := p.File.Size()
+	return p.garbage() > 0 || e.rebased[p.File.ID] || err != nil || size > p.Size
+}
+
+// takeRoom always finds room for the first pack, so that each pass gets further.
+func (e *erasure) takeRoom(bytes int64) bool {
+	if e.room <= 0 {
+		return false
+	}
+	e.room -= bytes
+	return true
+}

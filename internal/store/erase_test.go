@@ -1,0 +1,138 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/store/files"
+	"github.com/relaychain/relaychain/internal/store/index"
+)
+
+func (f *fixture) erase(floor reflog.Position) Collected {
+	return f.mustCollect(CollectOptions{Floor: floor, Full: true, Erase: true, Hurry: true})
+}
+
+// requireErased accounts for each byte of each pack, so that no encoding can hide garbage: a pack is records end to end,
+// each is the only one of a chunk that a root reaches, and so are its bases. No file has a pruned entry, and
+// so its bundle, either.
+func (f *fixture) requireErased() {
+	t, view := f.t, f.View()
+	defer view.Release()
+	saved, roots := view.state.saved, f.origin.refsAt(f.Head().Position).targets()
+	for _, r := range f.origin.records[saved.oldest():f.Head().Position] {
+		if f.opts.KeepHistory {
+			roots = slices.Concat(roots, r.Entry.OldTargets(), r.Entry.Targets())
+		}
+	}
+	reached := map[chunk.Addr]bool{}
+	for _, c := range f.origin.closure(t, roots...) {
+		reached[c.Addr] = true
+	}
+	records := map[uint32][]index.Entry{}
+	for _, run := range saved.Index {
+		for _, entry := range gather(t, run.All()) {
+			record, err := view.readEntry(entry, nil)
+			require.NoError(t, err)
+			for _, addr := range record.AppendBases([]chunk.Addr{entry.Addr}) {
+				require.True(t, reached[addr], "a pack has a dead chunk, or tells of one")
+			}
+			records[entry.Pack] = append(records[entry.Pack], entry)
+		}
+	}
+	names, err := f.dir.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := f.opts.FS.Open(filepath.Join(f.opts.Dir, name.String()))
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		for _, r := range f.origin.records[:min(saved.oldestEvent(), saved.oldest())] {
+			require.False(t, bytes.Contains(content, r.Entry.Bytes()), "%s has entry %d", name, r.Entry.Position)
+		}
+		if name.Kind == files.Pack {
+			size := files.HeaderSize
+			for _, entry := range records[name.ID] {
+				size += int(entry.Length)
+			}
+			require.Equal(t, size, len(content), "%s has garbage", name)
+		}
+	}
+}
+
+func TestAFullPassErasesWhatWasDeleted(t *testing.T) {
+	for _, isRelay := range []bool{false, true} {
+		opts := testOptions(vfs.NewMem())
+		opts.KeepHistory = isRelay
+		f := newFixture(t, opts, defaultLimits())
+		root := f.push("main", f.origin.Tree(chunktest.Shape{Depth: 2, Fanout: 8, LeafSize: 600}))
+		draft := f.push("draft", f.origin.Edit(root))
+		f.drop("draft")
+		floor := f.Head().Position
+		f.push("main", f.origin.Amend(root))
+
+		require.NoError(t, f.Sync(t.Context()))
+		reader := f.View()
+		require.NotZero(t, f.erase(floor).FilesInUse)
+		requireShows(t, reader, f.origin)
+		reader.Release()
+		require.False(t, f.has(draft))
+		f.requireErased()
+
+		before := f.state.Load().saved
+		again := f.erase(floor)
+		require.Zero(t, again.FilesInUse+again.FilesWithoutRoom)
+		require.Equal(t, before.Packs, f.state.Load().saved.Packs, "a pack without garbage is not copied")
+		require.Equal(t, before.Log, f.state.Load().saved.Log)
+		f.reopen()
+		require.Equal(t, floor, f.Oldest())
+		f.requireSound()
+	}
+}
+
+func TestAnErasureNeedsNoRoomForASecondCopy(t *testing.T) {
+	limits := roomyLimits()
+	limits.packBytes = 32 << 10
+	f := newFixture(t, testOptions(disktest.Small(vfs.NewMem(), 1<<20)), limits)
+	for i := 0; f.spareBytesAtLeast(64 << 10); i++ {
+		f.push(fmt.Sprint(i), f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 2000}))
+		f.push("draft", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 1, LeafSize: 100}))
+		require.NoError(t, f.Sync(t.Context()))
+	}
+	f.drop("draft")
+	require.Greater(t, f.Stats().DiskBytes, f.Room().Free)
+	require.Zero(t, f.erase(f.Head().Position).FilesWithoutRoom)
+	f.requireErased()
+	f.requireSound()
+}
+
+// TestErasuresAgainstModel has them fail and lose power, among whole chunks, deltas and scripts.
+func TestErasuresAgainstModel(t *testing.T) {
+	for seed := range *modelSeeds / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			m.erases, m.scatters = true, seed%5 < 2
+			if seed%5 == 2 {
+				m.showsFirst, m.gaps, m.origin.mayLack, m.origin.namesLeaves = true, true, true, true
+				m.start(vfs.NewCrashableMem(), m.opts.KeepHistory)
+			}
+			for range 250 {
+				m.step()
+			}
+			m.finish()
+			m.requireErased()
+		})
+	}
+}
