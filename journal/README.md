@@ -213,12 +213,9 @@ Read [the architecture](../docs/architecture.md) before these.
 
 - [users-in-the-log](users-in-the-log.md): users as the names of refs, and the file that stays
 - [rights-and-protections](rights-and-protections.md): one place for writes, a filtered view for reads, and Dolt's requests by address
-- [layer-ids](layer-ids.md): which unique column becomes a primary key, for the sake of GDAL
 - [publications](publications.md): a release without its history, and what else could leak with it
 - [undo](undo.md): many refs back in one entry, and a name that was taken meanwhile
-- [expiry](expiry.md): since when a branch is idle, with no time in a ref and no wall clock
 - [joining-with-a-token](joining-with-a-token.md): what signs on line, and how a replica leaves
-- [bootstrap](bootstrap.md): a first group on empty volumes, and telling a new cluster from one that has lost its disks
 - [slow-stops](slow-stops.md): a drain that waited for machines that were lost
 - [the-dashboard-says-what-it-does-not-know](the-dashboard-says-what-it-does-not-know.md): showing what is old, partial or unknown
 - [taking-turns](taking-turns.md): three designs against queries that starve replication

@@ -62,8 +62,8 @@ These come from independent, model-run tests of the fixes.
 - The preview of a merge does not show that both sides changed the database's collation. That was only read. `NULL` for a required geometry is error 1048, and 3673 in MySQL.
 - `TestRandomMergesPicksAndRevertsGiveTheModelsRowsOrClash` failed once, and its output was lost. It took a hash with the word "error" for an error, which is mended. 3,600 seeds have passed since.
 - The lag that a node reports is wrong by half of the difference on a link that is slower one way, and a relay could falsify it for the nodes below.
-- The image and the unit have only been [imitated with mounts](bootstrap.md), and not run under a container engine or systemd.
-- The voters could judge a rule of [expiry](expiry.md) at a delete's entry, and carry its times through a promotion. Under a rule for a whole database, a former default branch expires.
+- The image and the unit have only been [imitated with mounts](unreleased/6692ce9a/bootstrap.md), and not run under a container engine or systemd.
+- The voters could judge a rule of [expiry](unreleased/6692ce9a/expiry.md) at a delete's entry, and carry its times through a promotion. Under a rule for a whole database, a former default branch expires.
 - `gc --full` moves a pack's records in the order of their addresses. On data larger than memory, neither that nor a later scan was timed.
 
 ## Leads for speed

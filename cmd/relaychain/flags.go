@@ -15,20 +15,15 @@ import (
 
 // remote holds the flags of a command that calls a running node.
 type remote struct {
-	Node string `placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"RELAYCHAIN_NODE" help:"A node's HTTP address, or the directory with its configuration."`
-	account
-	output
-}
-
-// account holds the flags with which a command logs in.
-type account struct {
+	Node     string `placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"RELAYCHAIN_NODE" help:"A node's HTTP address, or the directory with its configuration."`
 	User     string `default:"root" env:"RELAYCHAIN_USER" help:"The user to log in as."`
 	Password string `env:"RELAYCHAIN_PASSWORD" help:"The password to log in with."`
 	CA       string `type:"local" name:"ca" placeholder:"FILE" env:"RELAYCHAIN_CA" help:"The cluster's ca.pem, for TLS."`
+	output
 }
 
-func (a account) login() httpapi.Login {
-	return httpapi.Login{User: a.User, Password: a.Password, Authority: a.CA}
+func (r remote) login() httpapi.Login {
+	return httpapi.Login{User: r.User, Password: r.Password, Authority: r.CA}
 }
 
 // ProvideClient is called by kong for a command whose Run takes a client. It is for the node that --node names.

@@ -29,8 +29,6 @@ type cli struct {
 	Log    logCmd    `cmd:"" group:"Watch" help:"Print or follow the changes to branches and tags."`
 	Wait   waitCmd   `cmd:"" group:"Watch" help:"Wait until a position is on every node."`
 
-	Bootstrap bootstrapCmd `cmd:"" group:"Operate" help:"Have primaries that started on empty volumes form the first group, once."`
-
 	Mirror  mirrorCmd  `cmd:"" group:"Operate" help:"Copy a database from Dolt, once or continuously."`
 	Verify  verifyCmd  `cmd:"" group:"Operate" help:"Check a node's data, and repair it from upstream."`
 	Seed    seedCmd    `cmd:"" group:"Operate" help:"Copy a running node's data, for a new node or a backup."`
@@ -42,7 +40,6 @@ type cli struct {
 	Promote promoteCmd `cmd:"" group:"Operate" help:"Start a new epoch from a surviving node, after the primary group is lost."`
 	User    userCmd    `cmd:"" group:"Operate" help:"Change the cluster's users and their rights, or one node's users file."`
 	Protect protectCmd `cmd:"" group:"Operate" help:"Keep branches and tags from being deleted or rewritten."`
-	Expire  expireCmd  `cmd:"" group:"Operate" help:"Delete branches once they have been idle for some time."`
 	Undo    undoCmd    `cmd:"" group:"Operate" help:"Put a database's branches and tags back as they were."`
 }
 

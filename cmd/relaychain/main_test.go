@@ -43,7 +43,7 @@ func TestNoPathIsTakenFromAURL(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, line := range []string{
 		"seed %s", "up --dir %s", "up --dir d --topology %s", "init --topology t --dir %s", "join --dir %s",
-		"bootstrap --dir %s", "promote --dir %s", "promote --config %s", "verify --config c --data %s", "serve --config %s",
+		"promote --dir %s", "promote --config %s", "verify --config c --data %s", "serve --config %s",
 		"user add ada --users %s", "user import %s", "status --ca %s", "restore s3://b %s", "serve --backup %s",
 	} {
 		parse := func(path string) error {

@@ -31,10 +31,9 @@ type serveCmd struct {
 }
 
 func (*serveCmd) Help() string {
-	return `Nodes may start in any order. One with an empty data directory copies the data from the others; if all
-primaries of a new cluster are empty, they wait for bootstrap. Changes to the configuration, the users file and the
-certificates are taken up within about a second, or on SIGHUP. SIGTERM gives load balancers notice and drains the node,
-and SIGINT only drains it.
+	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to
+the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM gives
+load balancers notice and drains the node, and SIGINT only drains it.
 
 A backup is served on 127.0.0.1:3306, to its own users and to root. Other accounts of the machine cannot log in without
 a password. With --config, the host, the port, the users file and the certificate are that node's.

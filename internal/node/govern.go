@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
@@ -37,7 +36,7 @@ func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
 	}
 	return httpapi.Access{
 		Position: view.Head().Position, Users: policy.Users(), Protected: policy.Protected,
-		Expiries: policy.Expiries, Limits: policy.Limits(), Own: i.users.Own(),
+		Limits: policy.Limits(), Own: i.users.Own(),
 	}, nil
 }
 
@@ -45,35 +44,21 @@ func (i *instance) editAccess(ctx context.Context, edit access.Edit) (httpapi.Ed
 	if err := i.needGroup(); err != nil {
 		return httpapi.Edited{}, err
 	}
-	if edit.Pattern != "" || edit.AddsPattern() {
+	addsPattern := edit.Action == access.Grant || edit.Action == access.Protect
+	if edit.Pattern != "" || addsPattern {
 		if _, err := refname.Select([]string{string(edit.Pattern)}); err != nil {
 			return httpapi.Edited{}, err
 		}
-	}
-	if err := i.checkExpiresNoMirror(edit); err != nil {
-		return httpapi.Edited{}, err
 	}
 	for { // each conflict means that another admin's edit has landed
 		position, err := i.tryEdit(ctx, edit)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
 			return httpapi.Edited{
 				Position: position, AlsoOwn: i.users.Works(edit.User),
-				MatchesNothing: edit.AddsPattern() && i.matchesNothing(edit.Pattern), Outranked: i.outranking(edit),
+				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern), Outranked: i.outranking(edit),
 			}, err
 		}
 	}
-}
-
-// checkExpiresNoMirror refuses a rule that names a mirror. One that has a * for databases passes over the mirrors.
-func (i *instance) checkExpiresNoMirror(edit access.Edit) error {
-	database, _ := edit.Pattern.Split()
-	for mirror := range i.group.Mirrors() {
-		if edit.Action == access.Expire && strings.EqualFold(mirror, database) {
-			return fmt.Errorf("%w, so the branches of %s cannot expire here; delete them at its source",
-				repo.ErrMirrored, mirror)
-		}
-	}
-	return nil
 }
 
 // matchesNothing only decides whether a hint is shown, so it reports false if the refs cannot be read.

@@ -12,7 +12,6 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -90,16 +89,6 @@ func (l *leadership) roomyHistory() (longest time.Duration) {
 		return math.MaxInt64
 	}
 	return longest
-}
-
-// Ages says how old the entries that this voter has applied are at least.
-func (g *Group) Ages() repo.Ages {
-	r := g.seat.roster()
-	ages := repo.Ages{Uptime: r.Uptime}
-	for _, s := range r.Samples {
-		ages.Known = append(ages.Known, repo.Age{Position: s.Position, AtLeast: r.Uptime - s.Uptime})
-	}
-	return ages
 }
 
 func ageOfLog(r *roster.Roster) time.Duration {

@@ -97,8 +97,7 @@ func (s standing) whyNotCurrent() string {
 		return s.name + " was removed from the primary group"
 	case s.Doubting && s.Blank:
 		return s.name + " has no Raft log, and waits for a leader that the other voters have elected. A new voter " +
-			"must be added to the group. If most voters have lost their data, promote the most advanced node. " +
-			"Only a cluster that has never run needs `relaychain bootstrap`"
+			"must be added to the group. If most voters have lost their data, promote the most advanced node"
 	case s.Old:
 		return s.name + " has a data directory that is older than what it had before, as after a restore, and waits " +
 			"for a voter that has the rest. If there is none, promote the most advanced node"

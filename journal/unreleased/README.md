@@ -1,6 +1,6 @@
 # Work that was never released
 
-Two trees failed their checks, and were not released. Both are in the history without their effect. Much of their work was ported later,
+Three trees failed their checks, and were not released. They are in the history without their effect. Much of their work was ported later,
 and those pages have moved to [the journal](../README.md). The pages here are kept for what was tried and measured. **They describe those
 trees and not the product,** and the commits that they name may not be in the history.
 
@@ -34,7 +34,7 @@ Its logs were lost, so that is not proved.
 | [The stages of a copy](81774e5b/the-stages-of-a-copy.md) | [Volumes](../a-copy-in-volumes.md), without the work on several cores |
 | [Merging rows that changed shape](81774e5b/merging-rows-that-changed-shape.md) | [Its merge of schemas](../both-sides-migrate.md), but not its pairing of columns by tags |
 | [One pass of types](81774e5b/one-pass-of-types.md), and [one table of comparisons](81774e5b/one-table-of-comparisons.md) | [A list of corrections](../sql-by-stage.md) |
-| [A layer's id as its primary key](81774e5b/layer-ids.md) | [A narrower rule](../layer-ids.md) |
+| [A layer's id as its primary key](81774e5b/layer-ids.md) | Nothing. [A narrower rule](6692ce9a/layer-ids.md) was built later |
 
 It was measured [after showing first](81774e5b/figures-after-showing-first.md), [at its end](81774e5b/figures-of-the-fifth-release.md) and
 [on real machines](81774e5b/real-machines-and-small-packets.md), and [checked from outside](81774e5b/checked-from-outside-at-a1f7ef02.md).
@@ -51,3 +51,15 @@ It was measured [after showing first](81774e5b/figures-after-showing-first.md), 
 | 3 | [The same migration](../bugs/same-migration-refuses-merge.md), [a wider column](../bugs/wider-column-strands-branches.md) or [unnamed keys](../bugs/merge-refuses-unnamed-keys.md) refuse a merge | fixed |
 | 3 | [A flood over many branches](../bugs/flood-over-many-branches.md); [a backlog is never detached](../bugs/backlog-in-the-log-is-never-detached.md); [a near replica's always is](../bugs/near-replica-gets-its-bundles-detached.md); [a shipment hangs](../bugs/download-ends-another-upstreams-detour.md); [a relay shuns its upstream](../bugs/relay-shuns-a-blameless-upstream.md) | fixed |
 | 3 | [A branch at a hash is refused while a follower fills in its log](../bugs/branch-at-a-hash-is-refused-while-the-log-fills.md) | brought over |
+
+## After 10173b19
+
+The tree `6692ce9a`, which is `8e465301` in the history, was refused for a test that failed by chance. Its fixes, its moves of packages, its manual and
+its work on speed are in the product. Its features were taken out by the next commit, since the release after it only mends. Reverting that commit brings them back.
+
+| Page | The feature |
+|---|---|
+| [A first group on empty volumes](6692ce9a/bootstrap.md) | `relaychain bootstrap` |
+| [Since when a branch is idle](6692ce9a/expiry.md) | `relaychain expire` |
+| [A layer's id as its primary key](6692ce9a/layer-ids.md) | `NOT NULL UNIQUE AUTO_INCREMENT` as a key |
+| [A later grant](../bugs/publication-leaks-by-a-later-grant.md) | `--all` for `relaychain_publish` |

@@ -91,11 +91,10 @@ func TestANewBranchThatIsGrantedAlreadyGetsOnlyNamedTables(t *testing.T) {
 	_, _, _, root := governed(t) // the user viewer may read only release/*
 	execAll(t, root, "CREATE TABLE secrets (id INT PRIMARY KEY)", "CALL dolt_tag('v2')")
 	for _, source := range []string{"main", "HEAD", "v2", "main~0", valueOf(t, root, "SELECT hashof('main')")} {
-		refusesAll(t, root, "a grant opens the new branch 'release/2'", "CALL relaychain_publish('"+source+"', 'release/2')",
-			"CALL relaychain_publish('"+source+"', 'release/2', '--all')")
+		refusesAll(t, root, "a grant opens the new branch 'release/2'", "CALL relaychain_publish('"+source+"', 'release/2')")
 	}
 	execAll(t, root, "CALL relaychain_publish('main', 'release/2', '--tables=places')",
-		"CALL relaychain_publish('release/2', 'release/3', '--all')", "CALL relaychain_publish('main', 'bots/1', '--all')")
+		"CALL relaychain_publish('release/2', 'release/3')", "CALL relaychain_publish('main', 'bots/1')")
 	assert.Equal(t, "places", valueOf(t, root, "SHOW TABLES FROM `atlas/release/3`"))
 }
 
@@ -115,7 +114,7 @@ func TestAPublicationOfWhatDoltMade(t *testing.T) {
 	dolt.Run("push", "origin", "main")
 
 	refusesAll(t, root, "table codes has conflicts or constraint violations",
-		"CALL relaychain_publish('main', 'out', '--all')", "CALL relaychain_publish('main', 'out', '--tables=codes')")
+		"CALL relaychain_publish('main', 'out')", "CALL relaychain_publish('main', 'out', '--tables=codes')")
 	execAll(t, root, "CALL relaychain_publish('main', 'out', '--tables=notes,ids')")
 	out := connect(t, primary.DSN("atlas%2Fout"))
 	assert.Equal(t, "1", valueOf(t, out, "SELECT id FROM notes WHERE MATCH (body) AGAINST ('fern')"))

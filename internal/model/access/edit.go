@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 )
 
 // Limits on a policy. They keep checks cheap: each read by a limited user tries all that user's grants, and each delete
@@ -32,11 +31,9 @@ const (
 	Limit       Action = "limit"
 	Protect     Action = "protect"
 	Unprotect   Action = "unprotect"
-	Expire      Action = "expire"
-	Unexpire    Action = "unexpire"
 )
 
-var actions = []Action{AddUser, SetPassword, RemoveUser, Grant, Revoke, Limit, Protect, Unprotect, Expire, Unexpire}
+var actions = []Action{AddUser, SetPassword, RemoveUser, Grant, Revoke, Limit, Protect, Unprotect}
 
 // Edit is one change of a Policy.
 type Edit struct {
@@ -48,15 +45,8 @@ type Edit struct {
 	// Role is granted on Pattern. With AddUser it is optional, and holds for Everything.
 	Role Role `json:"role,omitempty"`
 	NewLimits
-	// Idle is for Expire.
-	Idle time.Duration `json:"idle_ns,omitempty"`
 	// Imported says that the user's present password is known to be in a node's own file too.
 	Imported bool `json:"-"`
-}
-
-// AddsPattern reports whether the edit makes its pattern a part of the policy.
-func (e Edit) AddsPattern() bool {
-	return e.Action == Grant || e.Action == Protect || e.Action == Expire
 }
 
 // plan checks an edit. It returns a test for the facts that the edit removes, and the facts that it adds.
@@ -81,8 +71,6 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 		}
 	case Protect:
 		added = append(added, protection)
-	case Expire:
-		added = append(added, Expiry{e.Pattern, e.Idle}.fact())
 	}
 	// An imported password is an account's first. Later ones are not recorded, so that daily changes leave nothing.
 	changed := changedPrefix + e.User
@@ -95,7 +83,6 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 		}
 	}
 	granted := grant(p.Users()[e.User][e.Pattern], e.Pattern)
-	expiry, _ := p.Expiry(e.Pattern)
 	return func(fact string) bool {
 		isLimit := strings.HasPrefix(fact, limitPrefix+e.User+"/")
 		switch e.Action {
@@ -109,8 +96,6 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 			return isLimit
 		case Grant, Revoke:
 			return fact == granted
-		case Expire, Unexpire:
-			return fact == expiry.fact()
 		}
 		return e.Action == Unprotect && fact == protection
 	}, added, nil
@@ -123,10 +108,8 @@ func (p *Policy) check(e Edit) error {
 	switch {
 	case !slices.Contains(actions, e.Action):
 		return fmt.Errorf("%.40q is not an action", e.Action)
-	case e.AddsPattern() && isFullName(refs):
+	case (e.Action == Protect || e.Action == Grant) && isFullName(refs):
 		return fmt.Errorf("%q would match nothing; leave out refs/heads/ or refs/tags/", e.Pattern)
-	case e.Action == Expire || e.Action == Unexpire:
-		return p.checkExpiry(e)
 	case e.Action == Protect && !protected && len(p.Protected) >= maxProtected:
 		return fmt.Errorf("%d patterns are protected, which is the limit; use * to join some", maxProtected)
 	case e.Action == Unprotect && !protected:

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,7 +18,6 @@ import (
 //	properties/grant/NAME/ROLE/PATTERN
 //	properties/limit/NAME/CONNECTIONS/RUNNING/NANOSECONDS
 //	properties/protected/PATTERN
-//	properties/expiry/NANOSECONDS/PATTERN
 //	properties/ended/NAME/DIGEST    a password that was changed or removed, and that a node's own file may have
 //	properties/changed/NAME         the account no longer has its first password
 //
@@ -32,17 +30,14 @@ const (
 	grantPrefix     = reflog.PropertyPrefix + "grant/"
 	limitPrefix     = reflog.PropertyPrefix + "limit/"
 	protectedPrefix = reflog.PropertyPrefix + "protected/"
-	expiryPrefix    = reflog.PropertyPrefix + "expiry/"
 	endedPrefix     = reflog.PropertyPrefix + "ended/"
 	changedPrefix   = reflog.PropertyPrefix + "changed/"
 )
 
-// Policy is the cluster's users, protected refs and rules of expiry at one position. It is never changed.
+// Policy is the cluster's users and protected refs at one position. It is never changed.
 type Policy struct {
 	// Protected selects the refs that nobody may delete, rename or move by force. It is sorted.
 	Protected []Pattern
-	// Expiries is sorted by pattern.
-	Expiries []Expiry
 
 	// foldedProtected has each of Protected as reflog.Fold gives it.
 	foldedProtected []Pattern
@@ -67,12 +62,6 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 		if pattern, is := strings.CutPrefix(live.Name, protectedPrefix); is {
 			p.Protected = append(p.Protected, Pattern(pattern))
 			p.foldedProtected = append(p.foldedProtected, Pattern(reflog.Fold(pattern)))
-		} else if fact, is := strings.CutPrefix(live.Name, expiryPrefix); is {
-			rule, err := parseExpiry(fact)
-			if err != nil {
-				return nil, err
-			}
-			p.Expiries = append(p.Expiries, rule)
 		} else if fact, is := strings.CutPrefix(live.Name, userPrefix); is {
 			name, hash, _ := strings.Cut(fact, "/")
 			rights := &Rights{Author: reflog.Author{Name: name, Account: live.Incarnation}, Role: Limited}
@@ -94,7 +83,6 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 			grants[name][Pattern(pattern)] = Role(max(slices.Index(roleNames, role), 0))
 		}
 	}
-	slices.SortFunc(p.Expiries, func(a, b Expiry) int { return cmp.Compare(a.Pattern, b.Pattern) })
 	for name, a := range p.accounts {
 		a.rights.Role, a.rights.Grants = max(Limited, grants[name][Everything]), grants[name]
 		delete(a.rights.Grants, Everything)
@@ -111,9 +99,6 @@ func Describe(updates []reflog.Update) (changes []string) {
 	for _, u := range updates {
 		if pattern, is := strings.CutPrefix(u.Name, protectedPrefix); is {
 			changes = append(changes, "a change of the protection of "+pattern)
-		} else if fact, is := strings.CutPrefix(u.Name, expiryPrefix); is {
-			_, pattern, _ := strings.Cut(fact, "/")
-			changes = append(changes, "a change of the expiry of "+pattern)
 		} else if parts := strings.SplitN(u.Name, "/", 4); len(parts) > 2 { // "properties", the kind, the user
 			changes = append(changes, "a change of the user "+parts[2])
 		}

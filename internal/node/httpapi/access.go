@@ -12,13 +12,12 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// Access is the answer of GET /v1/access: the cluster's users, protected refs and rules of expiry at a position.
+// Access is the answer of GET /v1/access: the cluster's users and protected refs at a position.
 type Access struct {
 	Position  reflog.Position          `json:"position"`
 	Users     map[string]access.Grants `json:"users"`
 	Limits    map[string]access.Limits `json:"limits"`
 	Protected []access.Pattern         `json:"protected"`
-	Expiries  []access.Expiry          `json:"expiries"`
 	// Own names the accounts in the file of the node that answered.
 	Own []string `json:"own"`
 }
@@ -29,7 +28,7 @@ type Edited struct {
 	Position reflog.Position `json:"position"`
 	// AlsoOwn says that the node's own file has an account of the edited user's name, which the edit does not touch.
 	AlsoOwn bool `json:"also_own,omitempty"`
-	// MatchesNothing says that a new pattern selects no ref yet, which is often a mistake.
+	// MatchesNothing says that a new grant or protection selects no ref yet, which is often a mistake in its pattern.
 	MatchesNothing bool `json:"matches_nothing,omitempty"`
 	// Outranked is the wider grant by which the user still has what a grant or a revoke was about.
 	Outranked *access.Edit `json:"outranked,omitempty"`

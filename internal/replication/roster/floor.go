@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -22,7 +21,7 @@ type Limits struct {
 
 // Interval is how often a leader should call Tracker.Progress.
 func (l Limits) Interval() time.Duration {
-	shortest, longest := 100*time.Millisecond, repo.MaxUptimeStep/2 // one Progress counts up to two
+	shortest, longest := 100*time.Millisecond, 5*time.Second
 	if l.MaxBytes > 0 {
 		longest = time.Second
 	}

@@ -82,7 +82,6 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		extension("fulltext"),
 		functions.Greatest(),
 		tabledef.HiddenChecks(),
-		syntax.IDKey(),
 		planning.IndexOrder(),
 		planning.JoinRows(),
 		execution.JSONTable(),

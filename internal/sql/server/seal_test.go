@@ -70,7 +70,7 @@ func TestTheLogOfATableLeavesOutAChangeOfItsSeal(t *testing.T) {
 func TestASealAloneMakesNoPublication(t *testing.T) {
 	c, node := withSealedTable(t)
 	dropSeal(t, c, node, "main")
-	first := c.ask("CALL relaychain_publish('main', 'partner', '--all')")
+	first := c.ask("CALL relaychain_publish('main', 'partner')")
 	c.expect("CALL relaychain_publish('plain', 'partner')", first)
 	c.must("UPDATE `db/plain`.t SET n = 1 WHERE name = 'n1'", "CALL relaychain_publish('plain', 'partner')")
 	c.expect("SELECT hashof('partner~1')", first)

@@ -2,7 +2,6 @@ package vcs
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -25,8 +24,6 @@ type Publication struct {
 	Revision, Branch string
 	// Tables, unless it is empty, names the only tables and views to publish.
 	Tables []string
-	// All says that nothing is meant to be hidden. Silence does not: a branch may be granted later, whatever it has by then.
-	All bool
 }
 
 // Make finishes a transaction without edits. The commit's only parent is the head of its branch, and a branch that does
@@ -42,15 +39,11 @@ func (p Publication) Make(ctx *sql.Context, t *Tx, at Name) (head chunk.Addr, er
 		if err != nil {
 			return err
 		}
-		// Only those who may write the branch learn from a refusal of its grants and its history.
-		if err := c.rights.Require(access.ReadWrite, branch.Ref); err != nil {
-			return err
-		}
 		attempt := publishing{Publication: p, m: c.merging(), source: source}
 		if branch.Exists() {
 			attempt.head, err = commit.Load(ctx, c.view, branch.Target)
 		} else if len(p.Tables) == 0 {
-			err = attempt.checkAllIsMeant(c.Tx, branch.Ref)
+			err = attempt.checkNoOutsiderReads(c.Tx, branch.Ref)
 		}
 		if err != nil {
 			return err
@@ -80,7 +73,7 @@ func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
 	if err == nil && len(p.Tables) > 0 {
 		err = p.keepNamed(ctx, root)
 	} else if err == nil && p.head != nil {
-		err = p.checkUnnamed(ctx, root)
+		err = p.checkNothingIsAdded(ctx, root)
 	}
 	if err != nil {
 		return nil, err
@@ -102,8 +95,7 @@ func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
 // keepNamed refuses a branch whose history has anything else, since its readers would see that all the same.
 // So a name that the source has lost may still be given, if the branch has had it.
 func (p publishing) keepNamed(ctx *sql.Context, root *table.Root) error {
-	isNamed := func(item table.Item) bool { return slices.ContainsFunc(p.Tables, item.IsCalled) }
-	public, err := p.itemsInHistory(ctx, isNamed, "name it")
+	public, err := p.namedInHistory(ctx)
 	if err != nil {
 		return err
 	}
@@ -118,9 +110,9 @@ func (p publishing) keepNamed(ctx *sql.Context, root *table.Root) error {
 	return root.KeepOnly(ctx, p.source.Database, kept)
 }
 
-// itemsInHistory lists what the branch's commits have, and fails at the first thing that is not meant to be public.
+// namedInHistory lists what the branch's commits have, and fails at the first thing that is not named.
 // It reads them all: a routine commit may have had a view, or a table that this release cannot read.
-func (p publishing) itemsInHistory(ctx *sql.Context, isMeant func(table.Item) bool, remedy string) (public []table.Item, _ error) {
+func (p publishing) namedInHistory(ctx *sql.Context) (public []table.Item, _ error) {
 	if p.head == nil {
 		return nil, nil
 	}
@@ -139,9 +131,9 @@ func (p publishing) itemsInHistory(ctx *sql.Context, isMeant func(table.Item) bo
 		for _, item := range items {
 			if slices.Contains(public, item) {
 				continue
-			} else if !isMeant(item) {
-				return nil, fmt.Errorf("publication refused: it leaves out %s, but readers of branch '%s' can see it in commit %s; "+
-					"publish to a new branch, or %s if they may", item, p.Branch, c.Addr, remedy)
+			} else if !slices.ContainsFunc(p.Tables, item.IsCalled) {
+				return nil, fmt.Errorf("publication refused: --tables leaves out %s, but readers of branch '%s' can see it in commit %s; "+
+					"publish to a new branch, or name it if they may", item, p.Branch, c.Addr)
 			}
 			public = append(public, item)
 		}
@@ -149,44 +141,35 @@ func (p publishing) itemsInHistory(ctx *sql.Context, isMeant func(table.Item) bo
 	return public, nil
 }
 
-// checkAllIsMeant is for a new branch that would get everything. A grant may be older than the branches that it matches.
-func (p publishing) checkAllIsMeant(t *Tx, branch reflog.Ref) error {
+// checkNoOutsiderReads is for a new branch that would get everything. A grant may be older than the branches that it matches.
+func (p publishing) checkNoOutsiderReads(t *Tx, branch reflog.Ref) error {
+	// Only those who may create the branch learn of its grants.
+	if err := t.rights.Require(access.ReadWrite, branch); err != nil {
+		return err
+	}
 	policy, err := new(access.Policies).At(t.view)
 	// A hash has no ref, so this stands for its whole database.
 	source := reflog.Ref{Database: p.source.Database, Name: p.source.Source.Name}
 	if err == nil && policy.HasOutsider(branch, source) {
 		return fmt.Errorf("publication refused: a grant opens the new branch '%s' to a user who may not read '%s'; "+
 			"name all that it is to have with --tables", p.Branch, p.Revision)
-	} else if err == nil && !p.All {
-		return fmt.Errorf("publication refused: name what the new branch '%s' is to have with --tables, or give --all", p.Branch)
 	}
 	return err
 }
 
-// checkUnnamed lets any rollback pass, since the branch's readers could see that state before. Nothing may be added. And to
-// drop something from the source hides nothing that the branch has, or that it may have from a history which the two share.
-func (p publishing) checkUnnamed(ctx *sql.Context, root *table.Root) error {
-	fork, err := commit.MergeBase(ctx, p.m.source(), p.head, p.source.Commit)
-	isRelated := !errors.Is(err, commit.ErrUnrelated)
-	if isRelated && (err != nil || fork.Addr == p.source.Commit.Addr) {
+// checkNothingIsAdded lets any rollback pass, since the branch's readers could see that state before.
+func (p publishing) checkNothingIsAdded(ctx *sql.Context, root *table.Root) error {
+	if rollsBack, err := commit.IsAncestor(ctx, p.m.source(), p.source.Commit, p.head); rollsBack || err != nil {
 		return err
 	}
 	before, err := table.Open(ctx, p.m.store, p.head.Root)
 	if err != nil {
 		return err
 	}
-	if added, found, err := root.FirstAddedSince(ctx, before); found {
+	added, found, err := root.FirstAddedSince(ctx, before)
+	if found {
 		return fmt.Errorf("publication refused: this would add %s to branch '%s'; name all that it is to have with --tables, "+
 			"or publish to a new branch", added, p.Branch)
-	} else if err != nil || p.All {
-		return err
-	}
-	if _, drops, err := before.FirstAddedSince(ctx, root); err != nil || !drops && !isRelated {
-		return err
-	}
-	present, err := root.Items(ctx)
-	if err == nil {
-		_, err = p.itemsInHistory(ctx, func(item table.Item) bool { return slices.Contains(present, item) }, "give --all")
 	}
 	return err
 }

@@ -9,16 +9,13 @@ import (
 )
 
 func (c *call) publish() (sql.Row, error) {
-	const usage = "revision, branch, ['--tables=a,b' | '--all'], ['-m', message], ['--author', 'Name <email>']"
-	signing, lists, all := c.signing(), c.StringArray("tables", nil, ""), c.Bool("all", false, "")
+	const usage = "revision, branch, ['--tables=a,b'], ['-m', message], ['--author', 'Name <email>']"
+	signing, lists := c.signing(), c.StringArray("tables", nil, "")
 	names, err := c.Read(2, 2, usage)
 	if err != nil {
 		return nil, err
 	}
-	if *all && len(*lists) > 0 {
-		return nil, c.Misuse("--all and --tables exclude each other", usage)
-	}
-	publication := vcs.Publication{Revision: names[0], Branch: names[1], All: *all}
+	publication := vcs.Publication{Revision: names[0], Branch: names[1]}
 	for _, list := range *lists {
 		// A script whose list came out empty must not publish everything.
 		if list == "" {

@@ -9,7 +9,7 @@ MySQL 9.6 describes that column as `PRI`, but shows a `UNIQUE KEY` in `SHOW CREA
 
 | Option | Verdict |
 |---|---|
-| A first column that is a signed integer and `NOT NULL UNIQUE`, as [in 81774e5b](unreleased/81774e5b/layer-ids.md) | A plain `code INT NOT NULL UNIQUE` made a later `ADD PRIMARY KEY` fail, which migrations do |
+| A first column that is a signed integer and `NOT NULL UNIQUE`, as [in 81774e5b](../81774e5b/layer-ids.md) | A plain `code INT NOT NULL UNIQUE` made a later `ADD PRIMARY KEY` fail, which migrations do |
 | Any unique `AUTO_INCREMENT` column | A dump of an older layer would come back as another table, which no open branch can merge with |
 | **A column that itself says `NOT NULL UNIQUE AUTO_INCREMENT` in `CREATE TABLE`** | A dump lists its keys after the columns, and comes back unchanged |
 

@@ -66,7 +66,7 @@ will take longer, since each entry waits for two rounds.
 
 ## Corner cases
 
-These add to [the page on commands](../docs/reference/commands.md).
+These add to [the page on commands](../../../docs/reference/commands.md).
 
 A branch that `undo` brings back starts its time again.
 
