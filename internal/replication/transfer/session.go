@@ -226,7 +226,7 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 		case kindHas:
 			s.takeSize(codec.NewReader(body))
 		case kindChunks, kindDone, kindGone:
-			s.deliver(ctx, frame{kind, body})
+			err = s.deliver(ctx, frame{kind, body})
 			buffer = nil
 		default:
 			err = unexpected(s.address, kind)
@@ -258,7 +258,9 @@ func (s *session) takeNotice(ctx context.Context, body []byte) error {
 	return nil
 }
 
-func (s *session) deliver(ctx context.Context, f frame) {
+// deliver fails if it drops a frame that a caller awaits. No later one may reach that caller, since kindDone says that the
+// server lacks whatever it has not sent.
+func (s *session) deliver(ctx context.Context, f frame) error {
 	s.mu.Lock()
 	c := s.calls[codec.NewReader(f.body).Uint64()]
 	s.mu.Unlock()
@@ -267,8 +269,10 @@ func (s *session) deliver(ctx context.Context, f frame) {
 		case c.frames <- f:
 		case <-c.left:
 		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
+	return nil
 }
 
 func (s *session) send(ctx context.Context, kind peer.Kind, body []byte) error {

@@ -55,3 +55,23 @@ func TestADownloadEndsOnlyTheDetourOfTheSourceThatItLeaves(t *testing.T) {
 		})
 	}
 }
+
+func TestASessionThatHasEndedGivesNoEndOfAnAnswerWithoutItsChunks(t *testing.T) {
+	onARelay(t, func(t *testing.T, x *Exchange) {
+		source := x.session("other", bulkService)
+		ended, end := context.WithCancel(t.Context())
+		end()
+		for range 200 { // a select chooses at random between the caller and the end
+			id, c, leave := source.begin(0)
+			conn := channelCarrier{in: make(chan frame, 2)}
+			conn.in <- frame{kindChunks, appendNumbers(nil, id)}
+			conn.in <- frame{kindDone, appendNumbers(nil, id)}
+			close(conn.in)
+			require.Error(t, source.read(ended, conn))
+			if len(c.frames) > 0 {
+				require.Equal(t, kindChunks, (<-c.frames).kind)
+			}
+			leave()
+		}
+	})
+}
