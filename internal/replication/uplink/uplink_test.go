@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -139,9 +139,11 @@ func TestAnErrorCrossesByItsCodeAndNotByItsWords(t *testing.T) {
 }
 
 func TestCargoNeedsRoomInTheVotersMemory(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	part := make([]byte, 1<<20)
-	runtime.GC()
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memory.ReadHeap().Live + 32<<20))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memorytest.Live(t) + 32<<20))
 	require.ErrorIs(t, new(unloading).unpack(t.Context(), part, nil, nil), memory.ErrShort)
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 )
 
 func TestLargeValuesAreRefused(t *testing.T) {
@@ -89,6 +91,9 @@ func TestBytesThatAreNoShapeAreRefused(t *testing.T) {
 }
 
 func TestGreedyStatementsAreStopped(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()
 	c.must("CREATE TABLE n (i INT PRIMARY KEY)",

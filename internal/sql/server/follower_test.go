@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -208,9 +209,12 @@ func TestAVoterHoldsAFollowerToTheRulesOfAPush(t *testing.T) {
 }
 
 func TestAFollowersErrandNeedsRoomInTheVotersMemory(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	guest := serveAt(t, Options{Node: newNode(t)}).NewGuest()
 	errand := access.Errand{Body: make([]byte, 16<<20), Rights: access.Holding("root", access.Admin)}
-	leaveRoom(t, 4<<20)
+	memorytest.LeaveRoom(t, 4<<20)
 	_, err := guest.Answer(t.Context(), errand)
 	require.ErrorIs(t, err, memory.ErrShort)
 }

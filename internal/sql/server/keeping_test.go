@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
@@ -21,11 +21,6 @@ func (c testClient) fillNumbers() {
 			"SELECT i, SHA2(i, 512) FROM r")
 }
 
-func liveHeap() int64 {
-	runtime.GC()
-	return memory.ReadHeap().Live
-}
-
 func TestATransactionThatKeepsMuchMayOnlyEndWhileMemoryIsShort(t *testing.T) {
 	for name, statement := range map[string]string{
 		"values":     "INSERT INTO notes VALUES (%d, CONCAT(%[1]d, REPEAT('x', 3000)))",
@@ -33,6 +28,9 @@ func TestATransactionThatKeepsMuchMayOnlyEndWhileMemoryIsShort(t *testing.T) {
 		"savepoints": "SAVEPOINT " + strings.Repeat("x", 1000) + "%d",
 	} {
 		t.Run(name, func(t *testing.T) {
+			if memorytest.RanElsewhere(t) {
+				return
+			}
 			server := serve(t, Options{Node: newNode(t)})
 			modest, c := server.withTable(), server.connect("db")
 			c.fillNumbers()
@@ -42,9 +40,9 @@ func TestATransactionThatKeepsMuchMayOnlyEndWhileMemoryIsShort(t *testing.T) {
 			}
 			ballast := make([]byte, 256<<20) // beside which other changes of the heap are small
 			defer runtime.KeepAlive(ballast)
-			leaveRoom(t, liveHeap()/6)
+			memorytest.LeaveRoom(t, memorytest.Live(t)/6)
 			c.must(fmt.Sprintf(statement, 402))
-			leaveRoom(t, -liveHeap()/8)
+			memorytest.LeaveRoom(t, -memorytest.Live(t)/8)
 
 			c.refused(fmt.Sprintf(statement, 400), 3170, "memory_limit")
 			modest.must("BEGIN", fmt.Sprintf(statement, 401), "COMMIT")
@@ -54,6 +52,9 @@ func TestATransactionThatKeepsMuchMayOnlyEndWhileMemoryIsShort(t *testing.T) {
 }
 
 func TestAClientThatPausesInALargeResultShieldsNoOtherStatement(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	server := serve(t, Options{Node: newNode(t)})
 	c, paused := server.withTable(), server.connect("db")
 	c.fillNumbers()
@@ -78,12 +79,15 @@ func TestAClientThatPausesInALargeResultShieldsNoOtherStatement(t *testing.T) {
 }
 
 func TestAnIdleConnectionKeepsNothingOfItsLastStatement(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	const connections, size = 16, 2 << 20
 	server := serve(t, Options{Node: newNode(t)})
 	server.withTable()
-	before := liveHeap()
+	before := memorytest.Live(t)
 	for range connections {
 		server.connect("db").must("DELETE FROM t WHERE v = LENGTH('" + strings.Repeat("x", size) + "')")
 	}
-	require.Less(t, liveHeap()-before, int64(connections*size*3/4))
+	require.Less(t, memorytest.Live(t)-before, int64(connections*size*3/4))
 }

@@ -2,8 +2,6 @@ package server
 
 import (
 	"fmt"
-	"runtime"
-	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -12,22 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 )
-
-// leaveRoom lowers the process's limit, so that statements are stopped once the heap has grown by about so much.
-func leaveRoom(t *testing.T, bytes int64) {
-	runtime.GC()
-	before := debug.SetMemoryLimit((memory.ReadHeap().Live + bytes) / 2 * 3)
-	t.Cleanup(func() { debug.SetMemoryLimit(before) })
-}
 
 func timesOver(count int, item string) string { return item + strings.Repeat(", "+item, count-1) }
 
 func TestARowOfManyLargeValuesIsStopped(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()
 	c.must("CREATE TABLE big (id INT PRIMARY KEY, b LONGBLOB)", "INSERT INTO big VALUES (1, REPEAT('ab', 2000000))")
-	leaveRoom(t, 100<<20)
+	memorytest.LeaveRoom(t, 100<<20)
 	direct := server.Stats().Direct
 	c.refused("SELECT "+timesOver(100, "b")+" FROM big WHERE id = 1", 3170, "memory_limit")
 	require.Equal(t, direct+1, server.Stats().Direct)
@@ -40,6 +35,9 @@ func TestARowOfManyLargeValuesIsStopped(t *testing.T) {
 }
 
 func TestOnlyTheStatementThatTakesTheMemoryIsStopped(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	server := serve(t, Options{Node: newNode(t)})
 	c, modest := server.withTable(), server.connect("db")
 	c.must("CREATE TABLE n (i INT PRIMARY KEY)",
@@ -48,16 +46,19 @@ func TestOnlyTheStatementThatTakesTheMemoryIsStopped(t *testing.T) {
 	answer := make(chan string, 1)
 	go func() { answer <- modest.ask("SELECT SUM(GET_LOCK('began', id) * GET_LOCK('gate', 1000 * id)) FROM t") }()
 	eventually(t, func() bool { return c.ask("SELECT IS_FREE_LOCK('began')") == "0" })
-	leaveRoom(t, 256<<20)
+	memorytest.LeaveRoom(t, 256<<20)
 	c.refused("SELECT CONCAT(REPEAT('x', 2000), a.i, b.i) s FROM n a, n b ORDER BY s", 3170, "memory_limit")
 	c.must("SELECT RELEASE_LOCK('gate')")
 	assert.Equal(t, "2", <-answer)
 }
 
 func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("CREATE TABLE documents (j JSON)")
-	leaveRoom(t, 64<<20)
+	memorytest.LeaveRoom(t, 64<<20)
 	members := fmt.Sprintf("CONCAT('[', REPEAT('{},', %d), '0]')", memory.ReadHeap().Limit/150)
 	for _, query := range []string{
 		"SELECT JSON_LENGTH(" + members + ")", "SELECT JSON_VALID(" + members + ")",
@@ -75,6 +76,9 @@ func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
 
 // Plain rows build no syntax tree, so the parser's guard does not see them.
 func TestAnInsertOfMorePlainRowsThanFitIsStopped(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("CREATE TABLE many (id INT PRIMARY KEY, n INT)")
 	const room = 32 << 20
@@ -83,16 +87,19 @@ func TestAnInsertOfMorePlainRowsThanFitIsStopped(t *testing.T) {
 		insert = fmt.Appendf(insert, ",(%d,1)", id)
 	}
 	text := string(insert)
-	leaveRoom(t, room)
+	memorytest.LeaveRoom(t, room)
 	c.refused(text, 3170, "memory_limit")
 	c.expect("SELECT COUNT(*) FROM many", "0")
 }
 
 func TestHalfSentCommandsGiveWay(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()
 	const size = 4 << 20
-	leaveRoom(t, 4<<30)
+	memorytest.LeaveRoom(t, 4<<30)
 	var others memory.Client
 	memory.Arriving.Count(&others, memory.ReadHeap().Limit/memory.PoolPart-size*3/2)
 	defer memory.Arriving.Release(&others)
@@ -118,9 +125,12 @@ func TestWhatConnectionsKeepIsBoundedInSum(t *testing.T) {
 	}
 	for name, keep := range keepers {
 		t.Run(name, func(t *testing.T) {
+			if memorytest.RanElsewhere(t) {
+				return
+			}
 			server := serve(t, Options{Node: newNode(t)})
 			bystander := server.withTable()
-			leaveRoom(t, memory.ReadHeap().Live+32<<20)
+			memorytest.LeaveRoom(t, memorytest.Live(t)+32<<20)
 			var err error
 			for kept := int64(0); err == nil && kept < 2*memory.ReadHeap().Limit; {
 				c := server.connect("db")

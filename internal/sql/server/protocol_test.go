@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -325,6 +326,9 @@ func TestCharacterSets(t *testing.T) {
 }
 
 func TestStalledClientsGiveWayToOneThatReads(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()
 	const size, stalled = 24 << 20, 3
