@@ -38,6 +38,42 @@ func TestANewRowGetsTheDefaultWithWhichARequiredColumnWasAdded(t *testing.T) {
 	assert.Equal(t, merged, conn.Ask("SELECT * FROM t"))
 }
 
+func TestANewRowGetsNoMemberOfAnEnumThatTheMigrationDidNotGive(t *testing.T) {
+	const members, refused, merged = "w ENUM('it''s', 'open')", "non-nullable", "1,1000,road,open; 2,NULL,path,open; 3,3,NULL,open"
+	chosen := steps(alter("ADD "+members+" NOT NULL DEFAULT 'open'"), addField[1])
+	filled := steps(alter("ADD "+members), "UPDATE t SET w = 'open'", alter("MODIFY "+members+" NOT NULL"))
+	checkForks(t, twoRoads, map[string]forked{
+		"a dropped default": {one: chosen, other: steps(newRoad), rows: merged},
+		"beside a key":      {one: chosen, other: steps(newRoad, alter("ADD KEY (v)")), rows: merged},
+		"filled":            {one: filled, other: steps(newRoad), clash: refused},
+		"filled, and a key": {one: filled, other: steps(newRoad, alter("ADD KEY (v)")), clash: refused},
+		"only an edit":      {one: filled, other: steps("UPDATE t SET v = 7"), rows: "1,7,road,open; 2,7,path,open"},
+		"no default": {
+			one: steps(alter("ADD " + members + " NOT NULL")), other: steps(newRoad), rows: "1,1000,road,it's; 2,NULL,path,it's; 3,3,NULL,it's",
+		},
+		"another comes first": {
+			one:   steps(alter("ADD w ENUM('open') NOT NULL"), alter("MODIFY "+members+" NOT NULL")),
+			other: steps(newRoad), rows: merged,
+		},
+	})
+}
+
+func TestOnlyARowThatHasKeptAFirstDefaultShowsThatItIsNoPlaceholder(t *testing.T) {
+	filled := steps(addField[0], "UPDATE t SET w = v", addField[1])
+	checkForks(t, twoRoads[:1], map[string]forked{
+		"no row":       {one: filled, other: steps(newRoad), clash: "non-nullable"},
+		"beside a key": {one: filled, other: steps(newRoad, alter("ADD KEY (v)")), clash: "non-nullable"},
+		"a later row":  {one: append(filled[:3:3], "INSERT INTO t (id, w) VALUES (1, 5)"), other: steps(newRoad), clash: "non-nullable"},
+		"its row has gone": {
+			one:   slices.Concat(twoRoads[1:], steps(addField[0], "DELETE FROM t", addField[1], "INSERT INTO t (id, w) VALUES (9, 5)")),
+			other: steps(newRoad), clash: "non-nullable",
+		},
+		"rows since the base": {
+			one: slices.Concat(twoRoads[1:], addField), other: steps(newRoad), rows: "1,1000,road,5; 2,NULL,path,5; 3,3,NULL,5",
+		},
+	})
+}
+
 func TestARowThatOnlyGotAPlaceholderMayBeDeletedByTheOtherSide(t *testing.T) {
 	filled := append(addField[:2:2], "UPDATE t SET w = 6 WHERE id = 1")
 	narrowed, second := alter("MODIFY v SMALLINT"), steps(alter("ADD x INT NOT NULL DEFAULT 7"), alter("ALTER x DROP DEFAULT"))

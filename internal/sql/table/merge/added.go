@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -28,10 +27,8 @@ func hasVaryingDefault(c *layout.Column) bool {
 	return !c.Generated && varyingCall.MatchString(quoted.ReplaceAllString(c.Default, ""))
 }
 
-// isRequired picks the columns that an INSERT must give. An ENUM has its first member for a default.
-func isRequired(c *layout.Column) bool {
-	return c.Default == "" && !c.Nullable && !c.Generated && !types.IsEnum(c.Codec.Type)
-}
+// isRequired picks the columns that an INSERT must give. An ENUM is one too: its first member is no default that anyone chose.
+func isRequired(c *layout.Column) bool { return c.Default == "" && !c.Nullable && !c.Generated }
 
 // startLayout gives the columns that a side has added, or added again, the defaults that they had then. One that no longer
 // suits the table leaves the present default.
@@ -78,11 +75,26 @@ func (r *rowMerger) freshLayout(ctx *sql.Context, side *table.Contents, k *kinsh
 			continue
 		}
 		var isKept bool
-		if isKept, err = r.keepsStart(ctx, side, coding.NewCoder(start, r.name, &r.root.Storage), i); isKept && err == nil {
+		if isKept, err = keepsAnyRow(ctx, r.root, k.columns[i].bornInto, side); isKept {
+			isKept, err = r.keepsStart(ctx, side, coding.NewCoder(start, r.name, &r.root.Storage), i)
+		}
+		if isKept && err == nil {
 			l, err = withStart(l, i, first.Default)
 		}
 	}
 	return l, err
+}
+
+// keepsAnyRow reports whether a table still has a row of an earlier version, which may be nil. An UPDATE of no rows leaves
+// no trace, so only such a row can show that a column was not filled.
+func keepsAnyRow(ctx *sql.Context, r *table.Root, old, later *table.Contents) (bool, error) {
+	if old == nil || old.Count == 0 || later.Count == 0 {
+		return false, nil
+	} else if old.Layout.Keyless || !ordersAlike(old.Layout, later.Layout) {
+		return true, nil
+	}
+	hasKey, _, err := sharesRows(ctx, r, old, later)
+	return hasKey, err
 }
 
 var errFilled = errors.New("a row has another value than the column began with")

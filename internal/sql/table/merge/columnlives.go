@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -41,6 +43,8 @@ type columnLife struct {
 	first *layout.Column
 	// start is the default that the rows got when it was born.
 	start string
+	// bornInto is the last version of its table without it. It is nil if the table has always had it.
+	bornInto *table.Contents
 	// again counts the columns of its name that were born on the way before it.
 	again int
 	// folded says that only a commit's message tells of its birth.
@@ -83,8 +87,20 @@ func startOf(c *layout.Column) string {
 	return c.Default
 }
 
+// firstValueOf is startOf for a column that is being added. The rows then get the first member of a required ENUM.
+func firstValueOf(c *layout.Column) string {
+	if enum, isEnum := c.Codec.Type.(sql.EnumType); isEnum && isRequired(c) {
+		return quoteText(enum.Values()[0])
+	}
+	return startOf(c)
+}
+
+func quoteText(text string) string {
+	return "'" + strings.NewReplacer("'", "''", `\`, `\\`).Replace(text) + "'"
+}
+
 func newColumnLife(c *layout.Column, born bool, time int) columnLife {
-	life := columnLife{tag: c.Tag, born: born, first: c, names: []string{strings.ToLower(c.Name)}, start: startOf(c)}
+	life := columnLife{tag: c.Tag, born: born, first: c, names: []string{strings.ToLower(c.Name)}, start: firstValueOf(c)}
 	if born {
 		life.bornAt = time
 	} else {
@@ -210,7 +226,7 @@ func (l *columnLives) become(later *table.Contents, sources []int, time int, leg
 // birthOf gives the life that a column begins, if it is new.
 func (l *columnLives) birthOf(column *layout.Column, time int, leg Leg) columnLife {
 	life := newColumnLife(column, true, time)
-	life.cause = Leg{Step: leg.Step, Undoes: leg.Undoes}
+	life.cause, life.bornInto = Leg{Step: leg.Step, Undoes: leg.Undoes}, l.table
 	for _, o := range leg.passingNames {
 		if o.Kind == WasCalled && strings.EqualFold(o.Column, column.Name) {
 			life.names = slices.Insert(life.names, len(life.names)-1, o.Text)

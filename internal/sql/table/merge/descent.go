@@ -74,6 +74,8 @@ type tableLife struct {
 	// passed says that a key need not mean the same row any more. That ends if the table is filled with a copy of model.
 	passed bool
 	model  *table.Contents
+	// isUnknown says that a leg has had an origin of the kind StepsUnknown.
+	isUnknown bool
 	// firstRows is the version with which such a table was first filled.
 	firstRows *table.Contents
 	// needsAllRenames says that columns got other names or tags between two legs, and that it matters by which steps.
@@ -263,6 +265,7 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 			l.names = append(slices.Clip(l.names), a.name)
 		}
 		l.noteFleeting(leg)
+		l.isUnknown = l.isUnknown || slices.ContainsFunc(leg.Origins, Origin.isUnknown)
 		if l.passed && l.justFilled {
 			copied, err := isCopy(ctx, d.start, a.table, l.model, true)
 			if err != nil {

@@ -200,9 +200,9 @@ type kinship struct {
 	inexact []int
 	// unplaced lists the base's columns whose values have no sure home, and stated those of which a Pairing has spoken.
 	unplaced, stated []int
-	// passed, displaced, unsure and firstRows are as in tableLife.
-	passed, displaced, unsure bool
-	firstRows                 *table.Contents
+	// passed, displaced, unsure, isUnknown and firstRows are as in tableLife. isUnknown implies passed and unsure.
+	passed, displaced, unsure, isUnknown bool
+	firstRows                            *table.Contents
 	// isCopiedTwice says that the columns cannot be paired, since a copy that took a column's name is gone or has a rival.
 	isCopiedTwice bool
 	// names has all that the table has had on the two ways.
@@ -244,7 +244,8 @@ func (l *Lineage) relate(ctx *sql.Context, store table.Store, base, side named) 
 		isRelated = was.id.born && is.id.born
 		k.displaced, k.passed = !isRelated, !isRelated || was.passed || is.passed
 	}
-	k.unsure, k.firstRows = was.unsure || is.unsure, is.firstRows
+	k.isUnknown = was.isUnknown || is.isUnknown
+	k.passed, k.unsure, k.firstRows = k.passed || k.isUnknown, was.unsure || is.unsure || k.isUnknown, is.firstRows
 	k.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.names, is.names))))
 	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
 		return k, err
@@ -367,7 +368,7 @@ func (k *kinship) followsTags(base, side *table.Contents) bool {
 
 // isAsBefore reports whether a side has left a table alone.
 func (k *kinship) isAsBefore(base, side *table.Contents) bool {
-	return table.SameContents(side, base) && k.emptied == nil && k.followsTags(base, side)
+	return table.SameContents(side, base) && k.emptied == nil && !k.isUnknown && k.followsTags(base, side)
 }
 
 // isStranger reports whether the side's table was created under another name than the base's, and renamed to its name.

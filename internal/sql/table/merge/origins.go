@@ -47,6 +47,9 @@ const (
 	WasCalled
 	// CameAndWent says that a new column, which is gone again, has had that name.
 	CameAndWent
+	// StepsUnknown says that nothing is known of how a table came to be what it is, so that no change of another side
+	// crosses it without the user's word for each column. Without a Table it is about each one that the commit changed.
+	StepsUnknown
 	// bornElsewhere has the life of a new column. It is not stored.
 	bornElsewhere
 )
@@ -75,8 +78,12 @@ func (l Leg) says(kind OriginKind, column *layout.Column) (text string, found bo
 
 // originsOf ignores letter case, since earlier releases named tables in lower case.
 func originsOf(origins []Origin, table string) []Origin {
-	return slices.DeleteFunc(slices.Clone(origins), func(o Origin) bool { return !strings.EqualFold(o.Table, table) })
+	return slices.DeleteFunc(slices.Clone(origins), func(o Origin) bool {
+		return !strings.EqualFold(o.Table, table) && o != Origin{Kind: StepsUnknown}
+	})
 }
+
+func (o Origin) isUnknown() bool { return o.Kind == StepsUnknown }
 
 // contentsAround is changedContents, with the tables that only the origins say have changed.
 func contentsAround(
@@ -140,6 +147,9 @@ func (b Branches) Origins(ctx *sql.Context, store table.Store, merged chunk.Addr
 		revivals, revivalErr := t.revivals(ctx, store, b.Revert)
 		if err = cmp.Or(err, revivalErr); err != nil {
 			return nil, err
+		}
+		if t.byThem.isUnknown {
+			origins = append(origins, Origin{Kind: StepsUnknown, Table: t.name})
 		}
 		origins = slices.Concat(origins, t.columnOrigins(), t.fleetingColumns(), revivals, doubts)
 	}
@@ -263,7 +273,7 @@ func (t *broughtTable) columnOrigins() (origins []Origin) {
 		}
 		if source < 0 && theirs >= 0 && t.byThem.columns[theirs].born {
 			life := &t.byThem.columns[theirs]
-			if life.start != startOf(column) {
+			if life.start != firstValueOf(column) {
 				say(Began, life.start, nil)
 			}
 			for _, name := range life.names[:len(life.names)-1] {

@@ -53,8 +53,7 @@ func quoteName(name string) string {
 
 // String gives the flag as a literal of SQL.
 func (p Pairing) String() string {
-	flag := "--column=" + quoteName(p.Table) + "." + quoteName(p.Old) + "=" + quoteName(p.New)
-	return "'" + strings.NewReplacer("'", "''", `\`, `\\`).Replace(flag) + "'"
+	return quoteText("--column=" + quoteName(p.Table) + "." + quoteName(p.Old) + "=" + quoteName(p.New))
 }
 
 func (p Pairing) errorf(format string, args ...any) error {
@@ -214,6 +213,8 @@ func (t *trio) refuseUnpaired() error {
 		reason := "one commit either exchanged the names of its columns or loaded it anew"
 		if !k.unsure && !k.isCopiedTwice {
 			continue
+		} else if k.isUnknown {
+			reason = "history does not tell how one side came by it"
 		} else if !k.unsure {
 			reason = "one side replaced a column by a copy, and dropped that too or gave the old name to another"
 		}

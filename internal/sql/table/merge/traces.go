@@ -37,6 +37,8 @@ const (
 	reverted
 	// cameAndWent is of a column that neither the commit nor its parent has.
 	cameAndWent
+	// untold is of no one column: the steps of the table are unknown.
+	untold
 )
 
 // columnEvent is about a column of a table that stayed. The table's name is in lower case.
@@ -79,7 +81,9 @@ func (t *Traces) IsRoutine() bool { return len(t.events)+len(t.names) == 0 }
 
 // ShowAcrossLeaps reports whether a merge finds them in the tables around the commits, as it must for stored routine ones.
 func (t *Traces) ShowAcrossLeaps() bool {
-	isHidden := func(e columnEvent) bool { return e.kind == dropped || e.kind == added || e.kind == cameAndWent }
+	isHidden := func(e columnEvent) bool {
+		return e.kind == dropped || e.kind == added || e.kind == cameAndWent || e.kind == untold
+	}
 	return len(t.names) == 0 && !slices.ContainsFunc(t.events, isHidden)
 }
 
@@ -125,6 +129,9 @@ func TracesOf(ctx context.Context, store table.Store, step table.Step, origins .
 	for name, later := range is {
 		source, table := sources[name], strings.ToLower(name)
 		old := was[source]
+		if slices.ContainsFunc(originsOf(origins, name), Origin.isUnknown) {
+			traces.events = append(traces.events, columnEvent{kind: untold, table: table})
+		}
 		if l := later.Layout; l.AutoIncrement >= 0 && mayHaveDrawn(old, later, source != name) {
 			traces.counters.Add(counterOf{l.Columns[l.AutoIncrement].Tag, table})
 		}
