@@ -42,12 +42,11 @@ func (d *draft) protectExposed() {
 	d.Rivals.restart()
 }
 
-// meetLocks is the draft's, and also looks at the commits that the view lacks because they are under way.
-// It is for whoever has the turn.
-func (q *queue) meetLocks(view repo.View, d *draft) {
+// meetLocksThrough is meetLocks, which goes on through the commits under way.
+func (d *draft) meetLocksThrough(view repo.View, chain []*queuedCommit) {
 	d.meetLocks(view)
 	meets := func(c *queuedCommit) bool { return d.Exposure.Meets(c.locks) }
-	if d.Exposure != nil && slices.ContainsFunc(q.recent, meets) {
+	if d.Exposure != nil && slices.ContainsFunc(chain, meets) {
 		d.protectExposed()
 	}
 }

@@ -135,13 +135,19 @@ func (q *queue) forgetApplied(view repo.View) {
 	})
 }
 
-// chainOf lists the recent commits that lead to the last one, which may be nil.
-func (q *queue) chainOf(last *queuedCommit) []*queuedCommit {
-	first := len(q.recent)
-	for last != nil && first > 0 && q.recent[first-1].broken == last.broken {
-		first--
+// chainFrom lists the commits that lead from a branch's head to the last one, which may be nil. It fails with errOvertaken if
+// they do not, as when one whose outcome is unknown has been forgotten. That one may yet land, and nobody has checked it.
+func (q *queue) chainFrom(head chunk.Addr, last *queuedCommit) ([]*queuedCommit, error) {
+	if last == nil {
+		return nil, nil
 	}
-	return q.recent[first:]
+	first := len(q.recent)
+	for at := last.Addr; at != head; at = q.recent[first].before {
+		if first--; first < 0 || q.recent[first].Addr != at {
+			return nil, errOvertaken
+		}
+	}
+	return q.recent[first:], nil
 }
 
 // enqueue lands a draft through this voter's queue. It may fail with errOvertaken or errMustHold. A check against rivals
@@ -246,8 +252,16 @@ func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error
 		return nil, err
 	}
 	q.forgetApplied(view)
-	q.meetLocks(view, &d)
-	if err := r.rivals.checkInTurn(ctx, view, &d, q.chainOf(earlier)); err != nil {
+	applied, err := view.Ref(d.Ref)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := q.chainFrom(applied.Target, earlier)
+	if err != nil {
+		return nil, err
+	}
+	d.meetLocksThrough(view, chain)
+	if err := r.rivals.checkInTurn(ctx, view, &d, chain); err != nil {
 		return nil, err
 	}
 	if err := r.replayBriefly(ctx, &d, head.Commit); err != nil {

@@ -124,7 +124,7 @@ func (t *Tx) GiveUpTurns() {
 func (t lander) landInPlace(ctx *sql.Context, d draft, fits bool) (landing, error) {
 	p := t.place
 	defer t.leavePlace()
-	if fits && !p.strayed {
+	if fits && !p.strayed && d.Ref == p.queue.ref { // a bare name may mean another branch by now
 		if landed, err := t.repo.useTurn(ctx, p.turn, d); !errors.Is(err, errOvertaken) && !errors.Is(err, errMustHold) {
 			return landed, err
 		}

@@ -198,24 +198,19 @@ func (r *rivals) checkInTurn(ctx *sql.Context, view repo.View, d *draft, chain [
 		return nil
 	}
 	return briefly(ctx, errSlowCheck, func(ctx *sql.Context) error {
-		head, err := view.Ref(d.Ref)
-		if err = cmp.Or(err, r.check(ctx, view, d)); err != nil {
+		if err := r.check(ctx, view, d); err != nil {
 			return err
 		}
 		passed := c.ahead
 		c.ahead = make([]move, 0, len(chain))
-		// The first of them may be in the view already. If none follows its head, the draft will not land on them.
 		for _, queued := range chain {
-			if queued.before != head.Target {
-				continue
-			}
 			next := move{queued.before, queued.Addr}
 			if i := len(c.ahead); i >= len(passed) || passed[i] != next {
 				if err := r.checkMove(ctx, d, next); err != nil {
 					return err
 				}
 			}
-			c.ahead, head.Target = append(c.ahead, next), queued.Addr
+			c.ahead = append(c.ahead, next)
 		}
 		return nil
 	})
