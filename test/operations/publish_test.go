@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"database/sql"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -121,4 +122,30 @@ func TestAPublicationOfWhatDoltMade(t *testing.T) {
 	assert.Equal(t, "ids", valueOf(t, out, "SELECT GROUP_CONCAT(name) FROM dolt_schemas"))
 	refusesAll(t, out, "does not exist", "CALL secret()")
 	execAll(t, root, "CALL relaychain_publish('main', 'out', '--tables=notes,ids')")
+}
+
+func TestAGrantOpensNothingThatWasWithdrawnBeforeIt(t *testing.T) {
+	t.Parallel()
+	_, primary, replica, root := governed(t)
+	execAll(t, root, "CREATE TABLE secrets (word VARCHAR(9) PRIMARY KEY)", "INSERT INTO secrets VALUES ('hidden')",
+		"CALL relaychain_publish('main', 'clean', '--tables=places')",
+		"CALL relaychain_publish('main', 'out/deleted')", "CALL relaychain_publish('main', 'out/reset')",
+		"INSERT INTO `atlas/out/reset`.secrets VALUES ('hidden2')")
+	withdrawn := rowsAsText(t, root, "SELECT hash FROM dolt_branches WHERE name LIKE 'out/%'")
+	then := valueOf(t, root, "SELECT CAST(NOW(6) AS CHAR)")
+	execAll(t, root, "DO SLEEP(0.01)", "CALL dolt_branch('-D', 'out/deleted')", "CALL dolt_branch('out/deleted', 'clean')",
+		"CALL `atlas/out/reset`.dolt_reset('--hard', 'clean')", "INSERT INTO `atlas/out/reset`.places VALUES (3, 'place 3')")
+	govern(t, primary, "user add partner")
+	govern(t, primary, "user grant partner atlas/out/* --role read-only", replica)
+	for _, n := range []*localcluster.Node{primary, replica} {
+		partner := connectAs(t, "partner", n, "atlas%2Fout%2Freset")
+		assert.Equal(t, "create,create,move", valueOf(t, partner, "SELECT GROUP_CONCAT(kind ORDER BY position) FROM relaychain_log"))
+		feed := exits(t, 0, "log", "--rows", "--after", "0", "--node", n.HTTP, "--user", "partner", "--password", userPassword)
+		assert.Contains(t, feed, "place 3")
+		assert.NotRegexp(t, "hidden|"+strings.Join(withdrawn, "|"), feed)
+		refusesAll(t, partner, "not found", "SELECT * FROM secrets AS OF TIMESTAMP('"+then+"')",
+			"SELECT * FROM `atlas/"+withdrawn[0]+"`.secrets", "SELECT * FROM secrets AS OF '"+withdrawn[1]+"'")
+	}
+	assert.Equal(t, "2", valueOf(t, connectAs(t, "bot", primary, "atlas%2Fout%2Freset"), // whose grant is older
+		"SELECT COUNT(*) FROM secrets AS OF TIMESTAMP('"+then+"')"))
 }

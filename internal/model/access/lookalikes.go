@@ -1,7 +1,6 @@
 package access
 
 import (
-	"maps"
 	"slices"
 	"strings"
 )
@@ -28,11 +27,8 @@ func (r *Rights) without(databases []string) *Rights {
 	if len(databases) == 0 {
 		return r
 	}
-	less := *r
-	less.Grants = maps.Clone(r.Grants)
-	maps.DeleteFunc(less.Grants, func(pattern Pattern, _ Role) bool {
+	return r.less(func(pattern Pattern) bool {
 		database, _ := pattern.Split()
 		return slices.Contains(databases, database)
 	})
-	return &less
 }

@@ -26,7 +26,7 @@ func (v catalogView) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, err
 }
 
 func (v catalogView) Head() (head reflog.Head) {
-	head.Hash[0] = byte(len(*v.databases))
+	head.Position, head.Hash[0] = v.group.head.Position, byte(len(*v.databases))
 	return head
 }
 

@@ -86,10 +86,11 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 	for name, a := range p.accounts {
 		a.rights.Role, a.rights.Grants = max(Limited, grants[name][Everything]), grants[name]
 		delete(a.rights.Grants, Everything)
-		a.rights.Limits, a.rights.grantedAt = limits[name], map[Pattern]reflog.Position{}
+		grantedAt := map[Pattern]reflog.Position{}
 		for pattern, role := range a.rights.Grants {
-			a.rights.grantedAt[pattern] = p.facts[grantPrefix+name+"/"+role.String()+"/"+string(pattern)].Incarnation
+			grantedAt[pattern] = p.facts[grantPrefix+name+"/"+role.String()+"/"+string(pattern)].Incarnation
 		}
+		a.rights.Limits, a.rights.granted = limits[name], newGrantHistory(grantedAt)
 	}
 	return p, nil
 }

@@ -69,8 +69,8 @@ type Rights struct {
 	// Grants give higher roles than Role on some refs.
 	Grants Grants
 	Limits Limits
-	// grantedAt has the position at which each of Grants was given.
-	grantedAt map[Pattern]reflog.Position
+	// granted is nil unless the account is the cluster's.
+	granted *grantHistory
 }
 
 // Holding returns the rights of an account that has one role for everything, as a node's own accounts do.
@@ -84,9 +84,9 @@ func Fixed(name string, role Role) func() *Rights {
 	return func() *Rights { return rights }
 }
 
-// Equal reports whether r and other have the same role and the same grants.
+// Equal reports whether r and other have the same role and the same grants. One that was revoked and given again is another.
 func (r *Rights) Equal(other *Rights) bool {
-	return r == other || r.Role == other.Role && maps.Equal(r.Grants, other.Grants)
+	return r == other || r.Role == other.Role && maps.Equal(r.Grants, other.Grants) && r.granted.isSame(other.granted)
 }
 
 // On returns the user's role on a branch or a tag, or on a whole database if ref has no name.

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ func (r *Rights) Filter(view repo.View) repo.View {
 	if r.Role >= ReadOnly {
 		return view
 	}
+	r = r.GrantedBy(view.Head().Position) // an older view may have what was withdrawn since
 	if remote, readsThrough := view.(chunk.Remote); readsThrough {
 		return filteredRemote{remote, filtered{view, r}}
 	}
@@ -75,15 +75,9 @@ func (r *Rights) ChangedBy(c reflog.Change) bool {
 // event that has none left, since readers rely on getting every position.
 func (f filtered) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	return func(yield func(reflog.Event, error) bool) {
-		past := f.past()
-		for event, err := range f.View.Events(after) {
+		for event, err := range f.rights.SinceWithdrawals(f.View, after) {
 			event.Changes = slices.DeleteFunc(slices.Clone(event.Changes), func(c reflog.Change) bool {
-				if !f.rights.shows(c.Ref) {
-					return !f.rights.ChangedBy(c)
-				}
-				isGranted, failure := past.isGranted(event, c)
-				err = cmp.Or(err, failure)
-				return !isGranted
+				return !f.rights.shows(c.Ref) && !f.rights.ChangedBy(c)
 			})
 			if !slices.ContainsFunc(event.Changes, func(c reflog.Change) bool { return f.rights.shows(c.Ref) }) {
 				event.User = ""

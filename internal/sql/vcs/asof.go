@@ -94,7 +94,7 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 	elsewhere := make(map[chunk.Addr]bool)
 	// passed is set by an entry that is so late that none from before the time can follow it.
 	var passed bool
-	for event, err := range p.view.Events(start) {
+	for event, err := range p.rights.SinceWithdrawals(p.view, start) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return chunk.Addr{}, false, err
 		}
