@@ -13,7 +13,8 @@ reverse, so the directory has another name until the move is complete, and a sta
 first. The copy goes by itself once the voter has caught up from a leader, or while it is copying from one with under a tenth of
 the disk free. If the voter is damaged again before then, the earlier copy is the one kept, as the later is only a part.
 
-A primary with no other voter does not move anything. It exits, and names the two ways back.
+A primary with no other voter does not move anything. If it cannot open its data it exits, and names the two ways back. Otherwise it
+[serves on](bugs/first-follower-stops-only-primary.md).
 
 ## Corner cases
 
@@ -29,5 +30,5 @@ These add to [the runbook](../docs/guides/runbook.md).
 If its refs, index or log are damaged, a node copies afresh by itself. One that has stopped at a fork does not, and a
 primary waits until a majority without it has saved all that it has. It keeps the old files in `data/damaged` until it has caught up or needs the room. If there was a promotion
 meanwhile they may be the only copy of something, so they stay, as `data/damaged.before-EPOCH`, until you remove them.
-An only primary exits and leaves its data alone: promote a follower, or restore a backup. So does one of two that cannot open its data.
+An only primary that cannot open its data exits and leaves it alone: promote a follower, or restore a backup. So does one of two.
 A primary that needs a damaged chunk to apply a write goes on asking the other voters and the relays, and its status says `disk`.

@@ -27,9 +27,9 @@ const (
 )
 
 // endsForDamage is false for a node that has stopped. It may have the only copy of its entries, and is of more use with
-// what still works than empty. A voter among others ends by itself, once those have saved its data. An only one exits.
+// what still works than empty. So is a voter, which ends by itself once others have saved its data.
 func (i *instance) endsForDamage() bool {
-	return i.Status().State != status.Stopped && (i.group == nil || i.group.IsOnlyVoter())
+	return i.group == nil && i.Status().State != status.Stopped
 }
 
 // setDataAside leaves the node with no data, so that it copies afresh.

@@ -36,7 +36,11 @@ type history struct {
 	beganComplete atomic.Bool
 	// uncopied is Route.Keepers. It is set before hasSought, and read after it.
 	uncopied atomic.Pointer[[]protocol.Distributor]
+	// droppedAt is when dropDamagedLog last did so. Only backfill uses it.
+	droppedAt time.Time
 }
+
+const damageShownFor = day
 
 // lacksHistory reports whether the voter has yet to copy some of the log that it should keep.
 func (h *history) lacksHistory() bool {
@@ -56,6 +60,7 @@ func (h *history) backfill(ctx context.Context) {
 	var tried reflog.Position
 	var notBefore time.Time
 	for wait := shortest; parallel.Sleep(ctx, shortest); {
+		h.dropDamagedLog(ctx)
 		s, floor, oldest := h.seat.standing(), h.seat.roster().Rules.Floor, h.store.Oldest()
 		if oldest <= floor {
 			h.seat.troubles.set(troubleHistory, status.Resynced, nil)
@@ -100,4 +105,29 @@ func (h *history) backfillFrom(ctx context.Context, voters []string, floor reflo
 		}
 	}
 	return err
+}
+
+// dropDamagedLog lets an only voter, which cannot copy afresh, go on from the entries after its damage. It then lacks
+// history as after a promotion, and copies from the relays what they have. The finding stays for a while even so,
+// since the disk has failed once.
+func (h *history) dropDamagedLog(ctx context.Context) {
+	if time.Since(h.droppedAt) > damageShownFor {
+		h.seat.troubles.set(troubleDamagedLog, status.Disk, nil)
+	}
+	if h.store.Stats().Damage == nil || !h.seat.standing().isOnlyVoter() {
+		return
+	}
+	switch damage, err := h.store.DropDamagedLog(ctx); {
+	case err != nil:
+		h.seat.complain("cannot give up the damaged part of the log yet", err)
+		parallel.Sleep(ctx, time.Second)
+	case damage != nil:
+		oldest := h.store.Oldest()
+		h.historyEnd.Store(uint64(oldest))
+		h.droppedAt = time.Now()
+		finding := fmt.Errorf("%s is the only primary, and has given up its log up to position %d, since %s. "+
+			"Its branches have lost nothing. Check its disk", h.name, oldest, damage.Error())
+		h.opts.Logger.Error("gave up the damaged part of the log", "error", finding)
+		h.seat.troubles.set(troubleDamagedLog, status.Disk, finding)
+	}
 }

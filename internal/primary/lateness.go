@@ -30,7 +30,7 @@ func (o *ownLateness) mayBeSetRight(slewed time.Duration) bool {
 }
 
 // noteUnconfirmed looks once more after a voter was added, and then keeps what it saw: the group's entries count as confirmed.
-// It must not read the log, since damage that nobody else has needed would then end an only primary.
+// It must not read the log, since damage that nobody else has needed would then cost an only primary its history.
 func (l *leadership) noteUnconfirmed() {
 	own, s := &l.lateness, l.seat.standing()
 	isAlone := len(s.Members) == 1 && len(s.others()) == 0

@@ -120,7 +120,7 @@ func (h *history) noteUncopied(keepers, copied []keeper, floor reflog.Position) 
 }
 
 func (h *history) copyFrom(ctx context.Context, k keeper, floor reflog.Position) error {
-	if _, err := h.isComplete(); err != nil { // the copy would read the same entries, and their damage end an only primary
+	if _, err := h.isComplete(); err != nil { // the copy would read the same entries, and their damage count against the store
 		return err
 	}
 	if err := h.transfer.Reclaim(ctx, []string{k.address}, floor); err != nil || !k.isRelay || h.store.Oldest() <= floor {

@@ -44,9 +44,7 @@ func (v *seat) standingOf(status consensus.Status) standing {
 	return s
 }
 
-// IsOnlyVoter reports whether no other member has a vote.
-func (g *Group) IsOnlyVoter() bool { return g.seat.standing().isOnlyVoter() }
-
+// isOnlyVoter reports whether no other member has a vote.
 func (s standing) isOnlyVoter() bool { return slices.Equal(s.Voters(), []string{s.name}) }
 
 // others lists the rest of the group, the leader first.

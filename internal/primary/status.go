@@ -45,6 +45,9 @@ func (g *Group) Status() status.Node {
 		}
 	}
 	node.Problems = append(append(node.Problems, g.seat.troubles.list()...), g.linkProblems(s)...)
+	if stats.Damage != nil && s.isOnlyVoter() {
+		stats.Damage = fmt.Errorf("%w; this is the only primary, so promote a follower, or restore a backup", stats.Damage)
+	}
 	if err := cmp.Or(stats.Damage, stats.Failure); err != nil {
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: err.Error()})
 	}

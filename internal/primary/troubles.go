@@ -27,6 +27,7 @@ const (
 	troubleHistory    trouble = "history"
 	troubleOldCommits trouble = "old commits"
 	troubleFiles      trouble = "files"
+	troubleDamagedLog trouble = "damaged log"
 )
 
 // troubles has the parts that are failing now. No other lock is taken under its own.

@@ -199,7 +199,8 @@ type Stats struct {
 	SpooledBytes int64
 	// Failure is why the store cannot write now, such as a full disk; it keeps trying.
 	Failure error
-	// Damage is the first damage that could not be repaired. The cure is to Discard the directory and copy afresh.
+	// Damage is the first damage that could not be repaired. The cure is to Discard the directory and copy afresh, or
+	// else DropDamagedLog.
 	Damage error
 }
 

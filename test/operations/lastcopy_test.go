@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,14 +44,47 @@ func TestAnOnlyVoterKeepsItsDamagedDataThoughItHasALearner(t *testing.T) {
 	only := c.Node("primary-1")
 	spoilOldEntry(t, c, only)
 	learner := startNewPrimary(t, c)
-	runWith(t, "", "voter", "add", "--node", only.HTTP, learner.Name, learner.Peer)
-	eventually(t, func(c *assert.CollectT) { assert.Contains(c, only.LogTail(20), "this is the only primary") })
+	exits(t, 0, "voter", "add", "--node", only.HTTP, learner.Name, learner.Peer)
+	addPlaces(t, learner, 4, 4)
+	awaitPlaces(t, "1,2,3,4", only, learner)
 	require.NoDirExists(t, filepath.Join(only.Data, "damaged"))
+}
+
+func TestAnOnlyVoterWithALearnerLeavesAloneWhatItCannotOpen(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	only := c.Node("primary-1")
+	addPlaces(t, only, 1, 1)
+	added, err := c.Add(config.Member{Name: "primary-9", Role: status.Primary})
+	require.NoError(t, err)
+	adding := exec.CommandContext(t.Context(), localtest.Binary(t), "voter", "add", "--node", only.HTTP, added[0].Name, added[0].Peer)
+	require.NoError(t, adding.Start()) // it waits for ever, since that node does not run
+	t.Cleanup(func() { _ = adding.Wait() })
+	eventually(t, func(c *assert.CollectT) {
+		assert.Contains(c, runWith(t, "", "status", "--node", only.HTTP).stdout, added[0].Name)
+	})
 
 	only.Kill()
 	spoil(t, only, "MANIFEST") // so that it cannot look up who votes
 	require.Contains(t, exits(t, 1, "serve", "--config", only.Config), "this is the only primary")
 	require.NoDirExists(t, filepath.Join(only.Data, "damaged"))
+}
+
+func TestAnOnlyPrimaryWithADamagedLogServesItsFirstRelay(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	only := c.Node("primary-1")
+	spoilOldEntry(t, c, only)
+	added, err := c.Add(config.Member{Name: "relay-9", Role: status.Relay, Upstreams: []string{only.Name}})
+	require.NoError(t, err)
+	require.NoError(t, added[0].Start())
+	eventually(t, func(c *assert.CollectT) {
+		assert.Contains(c, runWith(t, "", "status", "--node", only.HTTP).stdout, "has given up its log")
+	})
+	addPlaces(t, only, 4, 4)
+	awaitPlaces(t, "1,2,3,4", only, added[0])
+	exits(t, 0, "verify", "--node", only.HTTP)
+	collectFully(t, only)
 }
 
 func TestADamagedVoterKeepsItsDataUntilADeadOneIsReplaced(t *testing.T) {

@@ -90,7 +90,7 @@ func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 				item, err = s.nextItem(frames, position)
 			}
 			if err != nil {
-				yield(Item{}, err)
+				yield(Item{}, unreadableError{err})
 				return
 			}
 			if item.Entry == nil && item.Resync == nil {
@@ -98,7 +98,7 @@ func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 			}
 			// A reader may begin in the hole before an epoch's first entry.
 			if follows := item.Event().After; follows > position || follows < position && !item.beginsEpoch() {
-				yield(Item{}, s.File.Damaged("the frame at %d does not follow position %d", start, position))
+				yield(Item{}, unreadableError{s.File.Damaged("the frame at %d does not follow position %d", start, position)})
 				return
 			}
 			position = item.Event().Position
