@@ -167,7 +167,7 @@ func voterSettings(cfg config.Node) primary.Settings {
 	return primary.Settings{
 		Peers: votersOf(cfg), Writers: cfg.Name + " at " + cfg.SQL(),
 		Hold: cfg.Hold.Duration, MinHistory: cfg.MinHistory.Duration, MaxLogBytes: cfg.MaxLogBytes.Bytes,
-		TrustDisks: cfg.TrustDisks,
+		TrustDisks: cfg.TrustDisks, MemoryBytes: cfg.MemoryBytes(),
 	}
 }
 

@@ -57,6 +57,8 @@ type Settings struct {
 	MaxLogBytes int64
 	// TrustDisks is a standing Vouch, for a disk that shows no sign of a restore. See vouch.go.
 	TrustDisks bool
+	// MemoryBytes is the node's limit. Zero means none.
+	MemoryBytes int64
 }
 
 func namesOf(voters []Voter) []string {
@@ -288,6 +290,7 @@ func (g *Group) keepTime(ctx context.Context) {
 			core.Tick()
 			g.hearing.useStandingWord(core)
 			core.SetLacksHistory(g.history.lacksHistory())
+			core.SetMemory(g.settings.Load().MemoryBytes)
 		})
 		g.routing.reroute()
 		select {

@@ -28,7 +28,7 @@ const (
 	maxMessageBytes  = 1 << 20
 	maxInflight      = 1024
 	maxInflightBytes = 32 << 20
-	// maxBacklog bounds the bytes of entries that are not yet applied.
+	// maxBacklog bounds the bytes of entries that are not yet settled, however much memory there is.
 	maxBacklog = 256 << 20
 )
 

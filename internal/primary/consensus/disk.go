@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,8 @@ type diskQueue struct {
 	// allowed is the bytes of entries that may still come, if the host has limited those.
 	allowed int64
 	limited bool
+	// mostBacklog is zero until SetMemory.
+	mostBacklog int64
 }
 
 func (d *diskQueue) append(entries []*pb.Entry) {
@@ -129,7 +132,13 @@ func (c *Core) AllowEntries(bytes int64, needed bool) {
 // settled is the index up to which the log is both applied and on this voter's disk.
 func (c *Core) settled() uint64 { return min(c.checkpoint.Applied.Index, c.disk.logged) }
 
-func (c *Core) backlogged() bool { return c.log.bytesAfter(c.settled()) > maxBacklog }
+// SetMemory says how much the whole node may use, or zero if it has no limit. The backlog gets an eighth, since it is
+// there twice while it is written, and again while a start reads it.
+func (c *Core) SetMemory(bytes int64) { c.disk.mostBacklog = min(bytes/8, maxBacklog) }
+
+func (c *Core) backlogged() bool {
+	return c.log.bytesAfter(c.settled()) > cmp.Or(c.disk.mostBacklog, maxBacklog)
+}
 
 func (c *Core) flush() {
 	d := &c.disk

@@ -75,3 +75,20 @@ func TestAVoterTakesOnlySoMuchThatItsDiskLacks(t *testing.T) {
 	slow.slowSync = 0
 	require.True(t, w.runUntil(10*time.Second, func() bool { return slow.machine.Applied.Index == w.last }), w.describe())
 }
+
+func TestABacklogTakesOnlyAShareOfTheVotersMemory(t *testing.T) {
+	const memory, entry = 64 << 20, 1 << 20
+	w := electedWorld(0, scenario{filler: entry, keepsLog: true})
+	leader := w.leader()
+	hung := w.others(leader)[0]
+	hung.core.SetMemory(memory)
+	hung.slowSync = 10 * time.Second
+	for range 24 {
+		swap := leader.swap(false)
+		w.run(200 * time.Millisecond)
+		require.True(t, swap.done)
+	}
+	require.Less(t, hung.core.log.bytesAfter(hung.core.settled()), int64(memory/8+2*entry))
+	hung.slowSync = 0
+	require.True(t, w.runUntil(10*time.Second, func() bool { return hung.machine.Applied.Index == w.last }), w.describe())
+}

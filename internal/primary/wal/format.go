@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -54,12 +55,22 @@ func parseHeader(data []byte) (salt, error) {
 
 func appendFrame(dst []byte, s salt, sequence uint64, r consensus.Record) []byte {
 	start := len(dst)
+	dst = slices.Grow(dst, frameBound(r)) // a backlog that grew by steps would take five times its size
 	dst = binary.LittleEndian.AppendUint64(append(dst, s[:]...), 0)
 	dst = appendRecord(binary.LittleEndian.AppendUint64(dst, sequence), r)
 	frame := dst[start:]
 	binary.LittleEndian.PutUint32(frame[saltSize+4:], uint32(len(frame)-frameHeader))
 	binary.LittleEndian.PutUint32(frame[saltSize:], checksum(frame[saltSize+4:]))
 	return dst
+}
+
+// frameBound is at least the size of a record's frame.
+func frameBound(r consensus.Record) int {
+	size := frameHeader + 8 + 6*binary.MaxVarintLen64
+	for _, e := range r.Entries {
+		size += 3*binary.MaxVarintLen64 + len(e.Data)
+	}
+	return size
 }
 
 // parseFrame returns the frame at the start of data, or false.

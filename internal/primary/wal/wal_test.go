@@ -242,3 +242,8 @@ func TestAnAppendToASegmentThatHasLostItsNameFails(t *testing.T) {
 		require.NoError(t, errors.Join(log.Append(record(2, 2, 1, size)), log.Close()))
 	}
 }
+
+func TestABacklogIsCopiedOnceOnItsWayToTheDisk(t *testing.T) {
+	backlog := record(1, 1, 1000, 5000)
+	require.LessOrEqual(t, testing.AllocsPerRun(3, func() { appendFrame(nil, salt{}, 1, backlog) }), 2.0)
+}
