@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -197,4 +199,94 @@ func (f *flakyFixture) tryShipment() {
 	}
 	defer lease.Release()
 	f.tryPush(chunktest.Commit{Root: tree.Root})
+}
+
+func TestNoManifestRestsOnANameWhoseSyncHasFailed(t *testing.T) {
+	for seed := range uint64(20) {
+		random, opts, isFailing := rand.New(rand.NewPCG(seed, 0)), testOptions(vfs.NewMem()), false
+		filesystem := &disktest.Unjournalled{FS: opts.FS, Fails: func(string) bool { return isFailing && random.IntN(2) == 0 }}
+		opts.FS = filesystem
+		f := newFixture(t, opts, tinyLimits())
+		requireNamed := func() {
+			require.False(t, filesystem.Lacks(filepath.Join(opts.Dir, manifestName)), "seed %d", seed)
+			for file := range f.state.Load().saved.files() {
+				require.False(t, filesystem.Lacks(filepath.Join(opts.Dir, file.String())), "seed %d: %s", seed, file)
+			}
+		}
+		// A stage's files are made long before the manifest that names them, so it is another's sync that fails.
+		tree := f.origin.Tree(spooledTree)
+		stage := stageOf(t, f.Store, tree.Chunks)
+		isFailing = true
+		_ = f.flusher.commit(t.Context(), func(*catalog) {})
+		isFailing = false
+		lease, err := stage.Admit(t.Context(), []chunk.Addr{tree.Root})
+		require.NoError(t, err)
+		f.push("main", chunktest.Commit{Root: tree.Root})
+		lease.Release()
+		require.NoError(t, f.flusher.checkpoint(t.Context()))
+		requireNamed()
+
+		isFailing = true
+		_ = f.flusher.commit(t.Context(), func(*catalog) {})
+		isFailing = false
+		f.killAndRestart()
+		requireNamed()
+	}
+}
+
+// failingLog is a real disk on which the syncs of the log fail while that is set.
+type failingLog struct {
+	disk.FS
+	isFailing *bool
+}
+
+type failingLogFile struct {
+	disk.File
+	isFailing *bool
+}
+
+func (l failingLog) Create(path string) (disk.File, error) {
+	file, err := l.FS.Create(path)
+	if strings.HasSuffix(path, ".log") {
+		file = failingLogFile{file, l.isFailing}
+	}
+	return file, err
+}
+
+func (f failingLogFile) SyncData() error {
+	if *f.isFailing {
+		return syscall.EIO
+	}
+	return f.File.SyncData()
+}
+
+func TestAFailedFlushLeavesNothingForAStartToRead(t *testing.T) {
+	opts, isFailing := diskOptions(t), false
+	opts.FS, opts.SyncInterval = failingLog{disk.System, &isFailing}, 0
+	f := newFixture(t, opts, defaultLimits())
+	root := f.push("main", f.origin.Tree(smallTree))
+	require.NoError(t, f.Sync(t.Context()))
+	isFailing = true
+	f.push("main", f.origin.Edit(root))
+	require.ErrorIs(t, f.Sync(t.Context()), syscall.EIO)
+	last := f.state.Load().saved.Log[0]
+	size, err := last.File.Size()
+	require.NoError(t, err)
+	require.Equal(t, last.Size, size)
+}
+
+func TestASeedLeavesOutTheUnreadableEndOfAFailedWrite(t *testing.T) {
+	f := withBadSector(t, ".pack", 1<<20)
+	pack := f.state.Load().saved.Packs[0]
+	require.Less(t, pack.Size, int64(1<<20))
+	file, err := f.opts.FS.OpenReadWrite(filepath.Join(f.opts.Dir, pack.File.String()))
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, 2<<20), pack.Size)
+	require.NoError(t, err)
+
+	_, err = f.Seed(t.Context(), "/seed")
+	require.NoError(t, err)
+	seeded, err := f.opts.FS.Stat(filepath.Join("/seed", pack.File.String()))
+	require.NoError(t, err)
+	require.Equal(t, pack.Size, seeded.Size())
 }

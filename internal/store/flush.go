@@ -333,7 +333,10 @@ func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, 
 	t.logged += t.log.Offset() - start
 	last := &saved.Log[len(saved.Log)-1]
 	last.Size, last.Last = t.log.Offset(), cut.head.Position
-	return t.log.Sync()
+	if err = t.log.Sync(); err != nil {
+		t.log.CutOff(start) // a start reads the log to its end, and cannot tell an unreadable one from damage
+	}
+	return err
 }
 
 // writeRuns writes the chunks and refs that changed since the last checkpoint as runs, and adds those to saved.

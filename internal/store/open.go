@@ -125,7 +125,7 @@ func (s *Store) loadCatalog() (*catalog, error) {
 		return nil, fmt.Errorf("it belongs to cluster %q, not %q", saved.Cluster, s.opts.Cluster)
 	}
 	// The last process may have ended before its manifest was durable.
-	return saved, s.dir.Sync()
+	return saved, s.dir.Restate(manifestName)
 }
 
 func (s *Store) removeStrays(held *fileSet) error {

@@ -146,8 +146,8 @@ func (s *Store) linkInto(ctx context.Context, target *files.Dir, check notesChec
 	}
 	seeded := sealed.clone()
 	markAsSeed(seeded)
-	for f := range seeded.files() {
-		if err := cmp.Or(ctx.Err(), target.Link(f)); err != nil {
+	for f, size := range seeded.files() {
+		if err := cmp.Or(ctx.Err(), target.Link(f, size)); err != nil {
 			return head, err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // Write is os.WriteFile by way of a temporary file, a sync and a rename. As there, a file that exists keeps its owner
@@ -20,12 +22,12 @@ func Write(path string, data []byte, perm fs.FileMode) error {
 	}
 	_, err = temp.Write(data)
 	if err = errors.Join(err, inherit(temp, path, perm), temp.Sync(), temp.Close()); err == nil {
-		err = os.Rename(temp.Name(), path)
+		err = disk.Rename(disk.System, temp.Name(), path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(temp.Name()))
+		_ = os.Remove(temp.Name()) // it is gone if only the last sync has failed
 	}
-	return SyncDir(filepath.Dir(path))
+	return err
 }
 
 // SyncDir makes the names in a directory durable.

@@ -53,8 +53,18 @@ func Replace(filesystem FS, name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := filesystem.Rename(draft, name); err != nil {
+	return Rename(filesystem, draft, name)
+}
+
+// Rename is a durable one, within a directory. It opens that first, so that no other sync can take away a failure that bears
+// on the new name. After a failure that name is in doubt until it is given again.
+func Rename(filesystem FS, from, to string) error {
+	dir, err := filesystem.OpenDir(filepath.Dir(to))
+	if err != nil {
 		return err
 	}
-	return SyncDir(filesystem, filepath.Dir(name))
+	if err = filesystem.Rename(from, to); err == nil {
+		err = dir.Sync()
+	}
+	return errors.Join(err, dir.Close())
 }

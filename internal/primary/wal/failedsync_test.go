@@ -117,3 +117,25 @@ func TestTheLogTellsItsSizeDuringEverySync(t *testing.T) {
 	require.Greater(t, syncs, 4)
 	require.NoError(t, log.Close())
 }
+
+func TestNoRecordRestsOnANameWhoseSyncHasFailed(t *testing.T) {
+	for seed := range uint64(16) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		filesystem := &disktest.Unjournalled{FS: disktest.Memory(), Fails: func(string) bool { return random.IntN(2) == 0 }}
+		for range 8 {
+			log, found, err := Open(filesystem, dir, 0)
+			if err != nil {
+				require.ErrorIs(t, err, syscall.EIO)
+				continue
+			}
+			for term := found.Term + 1; term < found.Term+3 && err == nil; term++ {
+				next := record(term, term, 1, SegmentSize/3)
+				for err = log.Append(next); err != nil && random.IntN(2) == 0; {
+					err = log.Append(next)
+				}
+				require.True(t, err != nil || !filesystem.Lacks(log.path(log.segments[len(log.segments)-1].number)), "seed %d", seed)
+			}
+			require.NoError(t, log.Close())
+		}
+	}
+}

@@ -56,12 +56,22 @@ func Open(filesystem disk.FS, dir string, applied uint64) (*Log, consensus.Recor
 
 // settle makes durable what the last process may have failed to: the names, and the last frame, since no other follows one
 // whose sync has failed. That frame may be in clean pages that the disk lacks, so a sync alone would do nothing.
+// The same goes for the name of a segment that has no frame yet.
 func (r *reader) settle() error {
 	if r.file == nil {
 		return nil
 	}
 	if err := writeAt(r.file, r.lastFrame, r.offset-int64(len(r.lastFrame))); err != nil {
 		return err
+	}
+	if r.lastFrame == nil {
+		last, passing := r.path(r.segments[len(r.segments)-1].number), filepath.Join(r.dir, emptyName)
+		if err := r.fs.Rename(last, passing); err != nil {
+			return err
+		}
+		if err := disk.Rename(r.fs, passing, last); err != nil {
+			return err
+		}
 	}
 	return errors.Join(disk.SyncDir(r.fs, r.dir), disk.SyncDir(r.fs, filepath.Dir(r.dir)))
 }

@@ -65,10 +65,7 @@ func SetAside(filesystem disk.FS, dir string) error {
 	if err := filesystem.RemoveAll(Aside(dir)); err != nil {
 		return err
 	}
-	if err := filesystem.Rename(dir, Aside(dir)); err != nil {
-		return err
-	}
-	return disk.SyncDir(filesystem, filepath.Dir(dir))
+	return disk.Rename(filesystem, dir, Aside(dir))
 }
 
 // Create starts a log with one record, and sets aside any that is in dir.
@@ -196,9 +193,7 @@ func (l *Log) startSegment() error {
 	if err := writeAt(file, appendHeader(nil, l.salt), 0); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	if err = l.fs.Rename(source, l.path(next.number)); err == nil {
-		err = disk.SyncDir(l.fs, l.dir)
-	}
+	err = disk.Rename(l.fs, source, l.path(next.number))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hasRecycled = l.hasRecycled && !recycles
@@ -213,7 +208,11 @@ func (l *Log) makeDir() error {
 	if err := l.fs.MkdirAll(l.dir, 0o750); err != nil {
 		return err
 	}
-	return disk.SyncDir(l.fs, filepath.Dir(l.dir))
+	if err := disk.SyncDir(l.fs, filepath.Dir(l.dir)); err != nil {
+		_ = l.fs.Remove(l.dir) // a new one is empty, and the next try must make it again
+		return err
+	}
+	return nil
 }
 
 // Tidy drops the oldest segments while they have no entry after index, and gets a file ready for the next one.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type Dir struct {
 	lastID atomic.Uint32
 	// bytes is the sum over the files that are held.
 	bytes atomic.Int64
+	names newNames
 
 	// mu orders removals before Close: afterwards the names may belong to another process.
 	mu     sync.RWMutex
@@ -59,6 +61,7 @@ func Lock(filesystem disk.FS, path string) (*Dir, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	d := &Dir{fs: filesystem, path: path, lock: lock, self: self, checksums: map[string]uint32{}}
+	d.names.away, d.names.inDoubt = map[Name]Name{}, map[Name]bool{}
 	found, err := d.List()
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -100,7 +103,7 @@ func (d *Dir) Bytes() int64 { return d.bytes.Load() }
 
 // Sync makes the directory's names durable.
 func (d *Dir) Sync() error {
-	return d.whileOpen(d.self.Sync)
+	return d.whileOpen(d.syncNames)
 }
 
 // whileOpen changes no names in a directory that has taken this one's place.
@@ -189,16 +192,29 @@ func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
 		if err != nil {
 			return err
 		}
-		if err := d.self.Sync(); err != nil {
+		if err := d.syncNames(); err != nil {
 			return err
 		}
 		if err := d.replace(name, draft, content); err != nil {
 			return err
 		}
 		swapped = true
-		return d.self.Sync()
+		return d.syncNames()
 	})
 	return swapped, err
+}
+
+// Restate makes the content of a small file durable, which the last process may have failed to. It takes a mere sync if the
+// disk has no room for more.
+func (d *Dir) Restate(name string) error {
+	content, err := d.ReadAll(name)
+	if err != nil {
+		return err
+	}
+	if swapped, err := d.Swap(name, content); swapped {
+		return err
+	}
+	return d.Sync()
 }
 
 func (d *Dir) replace(name, draft string, content []byte) error {
@@ -222,8 +238,12 @@ func (d *Dir) Copy(f *File, size int64) error {
 	return errors.Join(err, copied.Sync(), copied.Close())
 }
 
-// Link gives the directory a sealed file of another one, by a hard link if the filesystem allows.
-func (d *Dir) Link(f *File) error {
+// Link gives the directory a sealed file of another one, by a hard link if the filesystem allows. Only its first size
+// bytes count. What a failed write has left after them may be unreadable, and a backup must not have that.
+func (d *Dir) Link(f *File, size int64) error {
+	if _, err := io.Copy(io.Discard, io.NewSectionReader(f, size, math.MaxInt64-size)); err != nil {
+		return d.Copy(f, size)
+	}
 	return disk.LinkOrCopy(d.fs, f.dir.join(f.String()), d.join(f.String()))
 }
 

@@ -122,6 +122,7 @@ func (f *File) Release() {
 	if f.handle != nil {
 		_ = f.handle.Close()
 	}
+	f.dir.names.forget(f.Name)
 	_ = f.dir.Remove(f.String())
 	f.count(-f.counted.Load())
 }

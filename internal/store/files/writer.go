@@ -2,6 +2,9 @@ package files
 
 import (
 	"fmt"
+	"syscall"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // HeaderSize is the length of the text that starts every file: its kind and format version, padded with zeros.
@@ -33,6 +36,7 @@ func (d *Dir) Create(kind Kind) (*Writer, error) {
 		return nil, err
 	}
 	f.Hold()
+	d.names.add(f.Name)
 	header := make([]byte, HeaderSize)
 	copy(header, fmt.Sprintf("relaychain %s %d\n", kind, Version))
 	return &Writer{File: f, buffer: header}, nil
@@ -96,4 +100,12 @@ func (w *Writer) Sync() error {
 		w.err = w.File.Sync()
 	}
 	return w.err
+}
+
+// CutOff takes back what follows an offset, if the disk allows. It is for the end of a file whose write has failed, which
+// may be unreadable once it has left the page cache.
+func (w *Writer) CutOff(offset int64) {
+	if fd := w.handle.Fd(); fd != disk.NoDescriptor {
+		_ = syscall.Ftruncate(int(fd), offset)
+	}
 }
