@@ -57,9 +57,8 @@ have tests on `disktest.PageCache`, which fails as Linux does. The other rows we
 
 ## What is left
 
-- A directory cannot be written again, so a sync of one that succeeds is trusted after an earlier one failed. That relies on a filesystem with a journal, which stops taking
-  writes when it cannot commit. ext4 without its journal was not tried.
-- The unconfirmed end of a file whose write failed may later be unreadable, as in the first table. A start or a backup that reads it then reports damage or fails, although nothing confirmed is lost.
+- A name whose sync has failed is [given again](bugs/failed-directory-sync-is-trusted.md). That was tried on a model, and not on ext4 without its journal.
+- The unconfirmed end of a failed write is [cut off, or left out](bugs/end-of-failed-write-is-unreadable.md). If the disk refuses the cut and that end becomes unreadable, a start reports damage.
 - Files that another program has copied into place are synced at best, and not written again.
 
 ## Corner cases

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 
-	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/cli/bucket"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
@@ -30,12 +29,8 @@ const bucketHelp = `A bucket's keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_A
 AWS_ENDPOINT_URL names another server than Amazon's.`
 
 func (c *restoreCmd) Run(ctx context.Context) error {
-	var restored httpapi.Seeded
-	err := atomicfile.KeepOwner(c.Dir, func() (err error) {
-		restored, err = withBar("restoring", func(progress func(httpapi.Progress)) (httpapi.Seeded, error) {
-			return bucket.Restore(ctx, c.URL, c.Dir, progress)
-		})
-		return err
+	restored, err := withBar("restoring", func(progress func(httpapi.Progress)) (httpapi.Seeded, error) {
+		return bucket.Restore(ctx, c.URL, c.Dir, progress)
 	})
 	if err != nil {
 		return err

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 func (i *instance) verify(ctx context.Context, _ struct{}, progress func(httpapi.Progress)) (store.Verified, error) {
@@ -26,6 +28,14 @@ func (i *instance) verify(ctx context.Context, _ struct{}, progress func(httpapi
 func (n *Node) VerifyStopped(ctx context.Context, backup string, progress func(httpapi.Progress)) (store.Verified, error) {
 	options := n.storeOptions()
 	options.Dir, options.HistoryAsFound = cmp.Or(backup, options.Dir), true
+	if backup != "" && !mayMend(backup) {
+		lock, err := disk.LockShared(filepath.Join(backup, files.LockName))
+		if err != nil {
+			return store.Verified{}, fmt.Errorf("%s is locked: another node is using it (%w)", backup, err)
+		}
+		defer func() { _ = lock.Close() }()
+		options.ReadOnly, options.Repair = true, nil
+	}
 	st, err := openExisting(options)
 	if err != nil {
 		return store.Verified{}, err
@@ -50,6 +60,15 @@ func (n *Node) VerifyStopped(ctx context.Context, backup string, progress func(h
 		}
 	}
 	return verified, errors.Join(err, st.Close())
+}
+
+// mayMend is false for a backup that cannot be written, or that is being served.
+func mayMend(backup string) bool {
+	if !store.Exists(backup) {
+		return false
+	}
+	locked, err := files.Lock(disk.System, backup)
+	return err == nil && locked.Close() == nil
 }
 
 // flawOf plans the promotion of a backup.

@@ -102,7 +102,10 @@ const UnfinishedRestore = "restore.unfinished"
 
 // RequireEmpty fails if a directory that is to get a seed has any files, but for some names.
 func RequireEmpty(dir string, but ...string) error {
-	entries, _ := os.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	but = append([]string{LostAndFound, files.LockName}, but...)
 	counts := func(entry os.DirEntry) bool { return !slices.Contains(but, entry.Name()) }
 	if slices.ContainsFunc(entries, counts) {

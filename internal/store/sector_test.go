@@ -121,3 +121,19 @@ func TestDamagedGarbageIsNoLossWithNobodyToAsk(t *testing.T) {
 	f.flipInRecord(t, entry.Pack, entry.Offset)
 	f.requireSound()
 }
+
+func TestMuchDamagedGarbageIsNoLossEither(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), defaultLimits())
+	f.push("gone", f.origin.Tree(chunktest.Shape{Depth: 3, Fanout: 80, LeafSize: 20}))
+	f.drop("gone")
+	f.reopen()
+	require.Greater(t, f.Stats().Chunks, uint64(manyAddrs))
+	for _, pack := range f.state.Load().saved.Packs {
+		file, err := f.opts.FS.OpenReadWrite(filepath.Join(f.opts.Dir, pack.File.String()))
+		require.NoError(t, err)
+		_, err = file.WriteAt(make([]byte, pack.Size), 0)
+		require.NoError(t, err)
+	}
+	f.push("main", f.origin.Tree(smallTree))
+	f.requireSound()
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (s *Store) verify(ctx context.Context, progress func(done, total uint64), i
 	if len(v.lost) > 0 && isBackup { // one that is damaged stays as it is
 		v.markLost(ctx)
 	}
-	if len(v.lost) > 0 && (!isBackup || len(v.result.Problems) == 0) {
+	if len(v.lost) > 0 && !s.opts.ReadOnly && (!isBackup || len(v.result.Problems) == 0) {
 		v.collectLost(ctx, CollectOptions{Full: true, asArchive: isBackup})
 	}
 	if err := ctx.Err(); err != nil {
@@ -106,9 +107,12 @@ type verifier struct {
 	progress func(done, total uint64)
 	mu       sync.Mutex
 	result   Verified
-	// lost has the damaged chunks that could not be repaired, with their errors.
+	// lost has the damaged chunks that could not be repaired. Only the first manyAddrs keep their errors.
 	lost map[chunk.Addr]error
 }
+
+// mostLost bounds the memory of a verifier to about 100 MB. Beyond 4 GB of damage it does not ask what is garbage.
+const mostLost = 1 << 20
 
 func (v *verifier) report(problem error) {
 	if problem == nil {
@@ -189,11 +193,18 @@ func (v *verifier) checkLog(ctx context.Context) {
 func (v *verifier) noteLost(addr chunk.Addr, err error) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !errors.Is(err, ErrCorrupt) || len(v.lost) == manyAddrs {
+	if !errors.Is(err, ErrCorrupt) || len(v.lost) == mostLost {
 		return false
+	}
+	if len(v.lost) >= manyAddrs {
+		err = nil
 	}
 	v.lost[addr] = err
 	return true
+}
+
+func (v *verifier) reportLost(addr chunk.Addr) {
+	v.report(cmp.Or(v.lost[addr], fmt.Errorf("%w: chunk %s", ErrCorrupt, addr)))
 }
 
 // markLost marks as a full pass would, and reports the lost chunks that it reaches. If it cannot, it reports all.
@@ -206,9 +217,9 @@ func (v *verifier) markLost(ctx context.Context) {
 	p := &pass{store: s, result: &Collected{Full: true, DryRun: true}, opts: CollectOptions{asArchive: true}}
 	defer p.end()
 	isMarked := s.collector.spared.Load() == nil && p.begin(ctx) == nil && p.markRoots(ctx) == nil
-	for addr, problem := range v.lost {
+	for addr := range v.lost {
 		if !isMarked || !p.marks.Omits(addr) {
-			v.report(problem)
+			v.reportLost(addr)
 		}
 	}
 }
@@ -222,9 +233,9 @@ func (v *verifier) collectLost(ctx context.Context, opts CollectOptions) {
 	}
 	after := s.View()
 	defer after.Release()
-	for addr, problem := range v.lost {
+	for addr := range v.lost {
 		if present, err := after.Has(addr); present || err != nil {
-			v.report(problem)
+			v.reportLost(addr)
 		}
 	}
 }

@@ -139,6 +139,9 @@ func TestBackupsInObjectStorage(t *testing.T) {
 	t.Run("a copy that is damaged or partial does not stand for its path", s.passesOverFlawedCopies)
 	t.Run("a primary whose directory is gone can be saved", s.savesADisplacedPrimary)
 	t.Run("a seed notices that an object has rotted in the bucket", s.noticesRot)
+	t.Run("no broken request of a seed or a restore hides a drill", s.noticesADrillWhateverBreaks)
+	t.Run("no broken request of a restore condemns a backup", s.restoresWhateverBreaks)
+	t.Run("a restore that was killed while it moved its files goes on", s.resumesAMove)
 }
 
 func (s objectStore) restoresAPastMoment(t *testing.T) {

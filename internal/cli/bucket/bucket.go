@@ -111,14 +111,18 @@ func (p place) url(name string) string { return scheme + path.Join(p.bucket, p.k
 
 func objectOf(f httpapi.File) string { return path.Join(filesDir, f.SHA256) }
 
-// namesIn lists the objects in a folder, by the last part of their names. It asks again after a stall, which the library
-// does not once an answer has begun, nor for the bucket's region.
+// namesIn lists the objects in a folder, by the last part of their names. It asks again after a stall or a break, which
+// the library does not once an answer has begun, nor for the bucket's region.
 func (p place) namesIn(ctx context.Context, dir string) ([]string, error) {
 	for tries := 1; ; tries++ {
 		names, err := p.listOnce(ctx, dir)
 		if err == nil {
 			return names, nil
-		} else if _, stalled := errors.AsType[*stall.Error](err); !stalled || tries == maxStalls {
+		}
+		_, isStalled := errors.AsType[*stall.Error](err)
+		_, isRefused := errors.AsType[minio.ErrorResponse](err)
+		_, isUnanswered := errors.AsType[*url.Error](err)
+		if !isStalled && (isRefused || isUnanswered) || tries == maxStalls || ctx.Err() != nil {
 			return nil, fmt.Errorf("list %s: %w", p.url(dir), p.link.explain(err))
 		}
 	}
@@ -150,7 +154,15 @@ func (p place) putList(ctx context.Context, name string, l list) error {
 	return err
 }
 
-func (p place) getList(ctx context.Context, name string) (l list, err error) {
+// getList calls a list damaged only after a second look, since an answer that states no length can break off unseen.
+func (p place) getList(ctx context.Context, name string) (list, error) {
+	if l, err := p.getListOnce(ctx, name); !errors.Is(err, errNoList) {
+		return l, err
+	}
+	return p.getListOnce(ctx, name)
+}
+
+func (p place) getListOnce(ctx context.Context, name string) (l list, err error) {
 	err = p.get(ctx, name, func(r io.Reader) error {
 		text, err := io.ReadAll(io.LimitReader(r, maxListBytes))
 		if err == nil && json.Unmarshal(text, &l) != nil {

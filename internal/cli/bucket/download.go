@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -32,9 +33,25 @@ type download struct {
 	dir  string
 }
 
-// all fetches the last file, which is the manifest, once the others are durable. Without it no store opens. It goes on
+// all starts over if the disk has no room for what an earlier try left, beside the copies of that.
+func (d download) all(ctx context.Context, all []httpapi.File, progress func(httpapi.Progress)) (store.Verified, error) {
+	left, err := d.fs.List(d.dir)
+	if err != nil {
+		return store.Verified{}, err
+	}
+	found, err := d.inOrder(ctx, all, progress)
+	if len(left) == 0 || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return found, err
+	}
+	if err := d.removeAllBut(nil); err != nil {
+		return found, err
+	}
+	return d.inOrder(ctx, all, progress)
+}
+
+// inOrder fetches the last file, which is the manifest, once the others are durable. Without it no store opens. It goes on
 // past damage, since the rest of the backup may be all that is left of the data.
-func (d download) all(ctx context.Context, all []httpapi.File, progress func(httpapi.Progress)) (found store.Verified, _ error) {
+func (d download) inOrder(ctx context.Context, all []httpapi.File, progress func(httpapi.Progress)) (found store.Verified, _ error) {
 	others, manifest := all[:len(all)-1], all[len(all)-1:]
 	if err := d.removeAllBut(others); err != nil {
 		return found, err
@@ -77,7 +94,7 @@ func (d download) removeAllBut(wanted []httpapi.File) error {
 	return err
 }
 
-// file saves whatever the bucket has for a file. It calls the bucket's damaged only after it has read all of that.
+// file saves whatever the bucket has for a file. It calls the bucket's damaged only after it has read all of that afresh.
 func (d download) file(ctx context.Context, f httpapi.File) (damage, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -88,9 +105,9 @@ func (d download) file(ctx context.Context, f httpapi.File) (damage, err error) 
 		defer old.Close()
 		earlier = readablePart{old}
 	}
-	kept, isSound, err := d.write(ctx, f, earlier)
-	if kept > 0 && !isSound && (err == nil || hasCode(err, minio.InvalidRange)) {
-		_, isSound, err = d.write(ctx, f, bytes.NewReader(nil))
+	isSound, err := d.write(ctx, f, earlier)
+	if !isSound && (err == nil || hasCode(err, minio.InvalidRange)) {
+		isSound, err = d.write(ctx, f, bytes.NewReader(nil))
 	}
 	switch {
 	case isAbsent(err):
@@ -101,24 +118,25 @@ func (d download) file(ctx context.Context, f httpapi.File) (damage, err error) 
 	return nil, err
 }
 
-// write makes a new file of what had arrived earlier, and of the rest from the bucket. kept is the size of the first part.
-func (d download) write(ctx context.Context, f httpapi.File, earlier io.Reader) (kept int64, isSound bool, _ error) {
+// write makes a new file of what had arrived earlier, and of the rest from the bucket.
+func (d download) write(ctx context.Context, f httpapi.File, earlier io.Reader) (isSound bool, _ error) {
 	file, err := d.fs.Create(filepath.Join(d.dir, f.Name))
 	if err != nil {
-		return 0, false, err
+		return false, err
 	}
 	hash := sha256.New()
 	hashed := io.MultiWriter(file, hash)
-	if kept, err = io.Copy(hashed, io.LimitReader(earlier, f.Size)); err == nil && kept < f.Size {
+	kept, err := io.Copy(hashed, io.LimitReader(earlier, f.Size))
+	if err == nil && kept < f.Size {
 		err = d.from.getFrom(ctx, objectOf(f), kept, func(rest io.Reader) error {
 			_, err := io.Copy(hashed, io.LimitReader(rest, f.Size-kept))
 			return err
 		})
 	}
 	if unsaved := errors.Join(file.Sync(), file.Close()); unsaved != nil {
-		return kept, false, unsaved
+		return false, unsaved
 	}
-	return kept, hex.EncodeToString(hash.Sum(nil)) == f.SHA256, err
+	return hex.EncodeToString(hash.Sum(nil)) == f.SHA256, err
 }
 
 // readablePart ends where a file can no longer be read, since the bucket has the rest.

@@ -87,3 +87,18 @@ func TestARestoreFetchesAgainWhatItCanNoLongerRead(t *testing.T) {
 	})
 	require.Empty(t, asked)
 }
+
+func TestARestoreThatHasNoRoomForWhatWasLeftStartsOver(t *testing.T) {
+	resumeAfter(t, func(mem *vfs.MemFS, half []byte) vfs.FS {
+		require.NoError(t, writeLeftPack(t, mem, half))
+		var isCopying atomic.Bool
+		return errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead {
+				isCopying.Store(true)
+			} else if op.Kind == errorfs.OpFileWrite && isCopying.Swap(false) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -54,20 +55,37 @@ func (r *resuming) Read(p []byte) (int, error) {
 	}
 }
 
-func (r *resuming) readOnce(p []byte) (_ int, err error) {
+func (r *resuming) readOnce(p []byte) (int, error) {
 	if r.body == nil {
-		var rest minio.GetObjectOptions
-		if r.offset > 0 {
-			if err := rest.SetRange(r.offset, 0); err != nil {
-				return 0, err
-			}
-		}
-		r.body, _, _, err = minio.Core{Client: r.place.client}.GetObject(r.ctx, r.place.bucket, r.place.key(r.name), rest)
-		if err != nil {
+		if err := r.askForRest(); err != nil {
+			r.hangUp()
 			return 0, err
 		}
 	}
 	return r.body.Read(p)
+}
+
+// askForRest leaves body at offset. HTTP lets a server ignore a range, and the library does not tell.
+func (r *resuming) askForRest() (err error) {
+	var rest minio.GetObjectOptions
+	if r.offset > 0 {
+		if err := rest.SetRange(r.offset, 0); err != nil {
+			return err
+		}
+	}
+	var header http.Header
+	r.body, _, header, err = minio.Core{Client: r.place.client}.GetObject(r.ctx, r.place.bucket, r.place.key(r.name), rest)
+	if err != nil {
+		return err
+	}
+	var start int64
+	if sent := header.Get("Content-Range"); sent != "" {
+		if _, err := fmt.Sscanf(sent, "bytes %d-", &start); err != nil || start > r.offset {
+			return fmt.Errorf("the server sent %q for the bytes from %d on", sent, r.offset)
+		}
+	}
+	_, err = io.CopyN(io.Discard, r.body, r.offset-start)
+	return err
 }
 
 func (r *resuming) hangUp() {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/disk"
@@ -41,7 +42,7 @@ func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progres
 // restore takes the highest backup unless names has one.
 func (p place) restore(ctx context.Context, names []string, dir string, progress func(httpapi.Progress)) (httpapi.Seeded, error) {
 	url, isNamed := p.url(path.Join(names...)), names != nil
-	err := store.RequireEmpty(dir, unfinishedDir)
+	err := store.RequireEmpty(dir, append(movedEarly(dir), unfinishedDir)...)
 	if err == nil && !isNamed {
 		names, err = p.fromHighest(ctx)
 	}
@@ -74,21 +75,51 @@ func (p place) restore(ctx context.Context, names []string, dir string, progress
 }
 
 // fetch leaves the files in dir if they are sound, and otherwise in one of its two folders.
-func (p place) fetch(ctx context.Context, l list, dir string, progress func(httpapi.Progress)) (_ httpapi.Seeded, err error) {
+func (p place) fetch(ctx context.Context, l list, dir string, progress func(httpapi.Progress)) (restored httpapi.Seeded, err error) {
 	l.Dir = dir
-	locked, err := files.Lock(disk.System, dir)
+	// A new directory gets its owner at once, since the next try goes by that if this one is killed.
+	var locked *files.Dir
+	err = atomicfile.KeepOwner(dir, func() (err error) {
+		locked, err = files.Lock(disk.System, dir)
+		return err
+	})
+	if locked != nil {
+		defer func() { err = errors.Join(err, locked.Close()) }()
+	}
+	if err == nil { // another may have filled it before the lock
+		err = store.RequireEmpty(dir, append(movedEarly(dir), unfinishedDir)...)
+	}
 	if err != nil {
 		return l.Seeded, err
 	}
-	defer func() { err = errors.Join(err, locked.Close()) }()
-	if err := store.RequireEmpty(dir, unfinishedDir); err != nil { // another may have filled it before the lock
-		return l.Seeded, err
+	err = atomicfile.KeepOwnerOfAll(dir, func() (err error) {
+		restored, err = p.fetchLocked(ctx, l, dir, progress)
+		return err
+	})
+	return restored, err
+}
+
+// movedEarly lists the files that a finish which was interrupted has taken out of their folder.
+func movedEarly(dir string) (names []string) {
+	left, _ := disk.System.List(filepath.Join(dir, unfinishedDir))
+	if !slices.ContainsFunc(left, func(name string) bool { return store.Owns(name) && !files.IsNumbered(name) }) { // the manifest
+		return nil
 	}
+	names, _ = disk.System.List(dir) // what is not listed makes the directory count as not empty
+	return slices.DeleteFunc(names, func(name string) bool { return !files.IsNumbered(name) })
+}
+
+func (p place) fetchLocked(ctx context.Context, l list, dir string, progress func(httpapi.Progress)) (httpapi.Seeded, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return l.Seeded, err
 	}
 	defer root.Close()
+	for _, name := range movedEarly(dir) {
+		if err := root.Rename(name, filepath.Join(unfinishedDir, name)); err != nil {
+			return l.Seeded, err
+		}
+	}
 	verified, err := p.fetchUnfinished(ctx, l, root, progress)
 	if err != nil {
 		return l.Seeded, fmt.Errorf("%w. What has arrived is in %s, and the same command goes on from there",

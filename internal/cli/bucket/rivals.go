@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -13,14 +14,23 @@ import (
 
 func rivalOf(epoch uint64) string { return path.Join(rivalsDir, fmt.Sprint(epoch)) }
 
-// highestEpoch is zero if the highest list cannot be read. That fails a restore of the path, and must not fail a seed.
-func (p place) highestEpoch(ctx context.Context) uint64 {
-	names, _ := p.fromHighest(ctx)
-	if len(names) == 0 {
-		return 0
+// highestEpoch is that of the highest backup, or zero if there is none. It passes over a damaged list, which must not fail
+// a seed. One that cannot be read may be sound, so that is an error.
+func (p place) highestEpoch(ctx context.Context) (uint64, error) {
+	names, err := p.lists(ctx)
+	if err != nil {
+		return 0, err
 	}
-	l, _ := p.getList(ctx, names[0])
-	return l.Epoch.Number
+	for _, name := range names {
+		switch l, err := p.getList(ctx, name); {
+		case isAbsent(err), errors.Is(err, errNoList):
+		case err != nil:
+			return 0, err
+		case l.IsBackup():
+			return l.Epoch.Number, nil
+		}
+	}
+	return 0, nil
 }
 
 func (p place) noteRival(ctx context.Context, epoch uint64, name string) error {

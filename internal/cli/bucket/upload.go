@@ -38,7 +38,10 @@ func (p place) upload(
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
-	outranking := p.highestEpoch(ctx) // before the node proves that it is current
+	outranking, err := p.highestEpoch(ctx) // before the node proves that it is current
+	if err != nil {
+		return done, fmt.Errorf("no backup was made: %w", err)
+	}
 	export, err := p.putFiles(ctx, node, at, progress, &done.SentBytes)
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)

@@ -2,7 +2,9 @@ package transfer_test
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"math"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -230,4 +232,52 @@ func TestAFollowersInterruptedFillGoesOnWhereItStopped(t *testing.T) {
 	require.NoError(t, err)
 	p.requireWhole(t, tree.Root)
 	require.Less(t, second.Received(), whole*2/3)
+}
+
+// breakOnce forwards to address, and breaks the first connection after limit bytes have come back.
+func breakOnce(t *testing.T, address string, limit int64) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for ; ; limit = math.MaxInt64 {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func(limit int64) {
+				defer func() { _ = caller.Close() }()
+				if server, err := net.Dial("tcp", address); err == nil {
+					go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
+					_, _ = io.CopyN(caller, server, limit)
+				}
+			}(limit)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAPullThatBreaksAtAnyPointNeverCallsAChunkMissing(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	tree := p.graph.Tree(chunktest.Shape{Depth: 4, Fanout: 3, LeafSize: 500})
+	p.point(t, tree)
+	const step, beyondTheEnd = 500, 24_000
+	for limit := int64(0); limit < beyondTheEnd; limit += step {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			t.Parallel()
+			to := openStore(t, chunktest.Format{})
+			client := newExchange(t, p.credentials, to, chunktest.Format{})
+			lease, err := client.Pull(t.Context(), breakOnce(t, p.address, limit), []chunk.Addr{tree.Root}, nil)
+			if err != nil {
+				require.False(t, chunk.IsMissing(err), err)
+				return
+			}
+			defer lease.Release()
+			view := to.View()
+			defer view.Release()
+			_, err = chunktest.Walk(t.Context(), view, tree.Root)
+			require.NoError(t, err)
+		})
+	}
 }
