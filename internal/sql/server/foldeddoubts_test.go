@@ -52,29 +52,29 @@ func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), emptiedColumn)
 }
 
-func TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts(t *testing.T) {
+func TestAnUnmarkedRevertThatFillsAColumnIsDoubtedOnlyIfACommitOfDoltsHasEmptiedIt(t *testing.T) {
 	const named = "migration\n\nDropped and added again: column \"v\" of table \"t\""
-	for undone, answer := range map[string]string{
-		"migration": emptiedColumn, named: "merge successful", `Revert "a first value"`: "merge successful",
-	} {
-		node := newNode(t)
-		c := serve(t, Options{Node: node}).withTable()
-		c.must(addW, "CALL dolt_branch('work')")
-		commitUnmarked(t, node, "migration")
-		c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE `db/work`.t SET w = 5 WHERE id = 2")
-		commitUnmarked(t, node, "Revert "+strconv.Quote(undone))
-		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer, undone)
+	for before, answer := range map[string]string{fillW: emptiedColumn, "DO 1": "merge successful"} {
+		for _, undone := range []string{"migration", named, `Revert "a first value"`} {
+			node := newNode(t)
+			c := serve(t, Options{Node: node}).withTable()
+			c.must(addW, before, "CALL dolt_branch('work')", "UPDATE `db/work`.t SET w = NULL")
+			commitUnmarked(t, node, "migration")
+			c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE `db/work`.t SET w = 5 WHERE id = 2")
+			commitUnmarked(t, node, "Revert "+strconv.Quote(undone))
+			assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer, undone)
+		}
 	}
 }
 
-func TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes(t *testing.T) {
+func TestAnUnmarkedRevertOfARevertIsDoubtedWhateverItsMessageSays(t *testing.T) {
 	for name, tc := range map[string]struct {
-		before, change, answer string
-		isDolts                bool
+		before, change string
+		isDolts        bool
 	}{
-		"Dolt's hidden drop":         {fillW, "UPDATE t SET w = NULL", emptiedColumn, true},
-		"Dolt's first value":         {"DO 1", fillW, "merge successful", true},
-		"an earlier release's write": {fillW, "UPDATE t SET w = NULL", "merge successful", false},
+		"Dolt's hidden drop":         {fillW, "UPDATE t SET w = NULL", true},
+		"Dolt's first value":         {"DO 1", fillW, true},
+		"an earlier release's write": {fillW, "UPDATE t SET w = NULL", false},
 	} {
 		node := newNode(t)
 		c := serve(t, Options{Node: node}).withTable()
@@ -89,7 +89,8 @@ func TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes(t *testing.T)
 		commitUnmarked(t, node, `Revert "change"`)
 		c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "CALL dolt_branch('-f', 'work', 'after')")
 		commitUnmarked(t, node, `Revert "Revert "change""`)
-		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), tc.answer, name)
+		c.mergeAsAdvised("edit", "'--column=t.w=w'")
+		assert.Equal(t, "1", c.ask("SELECT w FROM t WHERE id = 1"), name)
 	}
 }
 
@@ -110,10 +111,7 @@ func TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn(t *tes
 	c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE t SET v = 21 WHERE id = 2",
 		"CALL dolt_branch('-f', 'work', 'before')", "UPDATE `db/work`.t SET v = 21 WHERE id = 2")
 	commitUnmarked(t, node, `Revert "migration"`)
-	answer := c.ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
-		assert.Contains(t, answer, "merge refused")
-	})
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), emptiedColumn)
 }
 
 func TestAColumnThatWasEmptyAllAlongIsNotDoubted(t *testing.T) {
@@ -138,7 +136,11 @@ func TestAnUnmarkedRevertOfAReloadKeepsAColumnThatWasOnceRenamed(t *testing.T) {
 			c.must("DROP TABLE t")
 		}
 		commitUnmarked(t, node, `Revert "reload"`)
-		c.must("CALL dolt_merge('edit')")
+		if isDroppedFirst {
+			c.must("CALL dolt_merge('edit')")
+		} else {
+			c.mergeAsAdvised("edit", "'--column=t.w=w'")
+		}
 		c.expect("SELECT w FROM t", "10; 20; 30")
 	}
 }
@@ -209,7 +211,7 @@ func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testi
 		for _, call := range []string{
 			"dolt_merge('edit')", "dolt_cherry_pick('edit')", "`db/edit`.dolt_merge('main~')", "`db/squashed`.dolt_merge('edit')",
 		} {
-			assert.Contains(t, c.ask("CALL "+call), "brought back an earlier one", "%s: %s", name, call)
+			assert.Contains(t, c.ask("CALL "+call), "give '--column=t.w=w'", "%s: %s", name, call)
 		}
 		c.must("CALL dolt_branch('other', 'edit~')", "UPDATE `db/other`.t SET v = 11 WHERE id = 1", "CALL dolt_merge('other')")
 		c.must("CALL dolt_merge('edit', '--theirs')")
@@ -220,9 +222,7 @@ func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testi
 func TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond(t *testing.T) {
 	for _, last := range []string{"UPDATE t SET w = 6 WHERE id = 2", "DROP TABLE t"} {
 		answer := revertedUnmarked(t, addW, fillW, restored, dropW, addW, forked, last).ask("CALL dolt_merge('edit')")
-		knownbug.Open(t, "unmarked-revert-tells-too-little", "merge successful", func(t require.TestingT) {
-			assert.Contains(t, answer, "merge refused")
-		})
+		assert.Contains(t, answer, "merge refused", last)
 	}
 }
 
@@ -232,10 +232,9 @@ func TestAnUnmarkedRevertOfASwapAndAReloadCrossesNoColumns(t *testing.T) {
 	c.must(addW, fillW, restored, renamed("v", "z"), renamed("w", "v"), renamed("z", "w"), forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)",
 		"DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, w INT, v INT)", "INSERT INTO t VALUES (1, 10, 5), (2, 20, 5)")
 	commitUnmarked(t, node, `Revert "all"`)
-	answer := c.ask("CALL dolt_merge('edit')") + "; v is " + c.ask("SELECT v FROM t WHERE id = 3") + "."
-	knownbug.Open(t, "unmarked-revert-tells-too-little", "v is 300.", func(t require.TestingT) {
-		assert.Regexp(t, `merge refused|v is 30\.`, answer)
-	})
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "merge refused")
+	c.must("CALL dolt_merge('edit', '--column=t.w=v', '--column=t.v=w')")
+	c.expect("SELECT v, w FROM t WHERE id = 3", "30,300")
 }
 
 func TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit(t *testing.T) {
@@ -250,7 +249,7 @@ func TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit(t *testing.T) {
 	})
 }
 
-func TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit(t *testing.T) {
+func TestAColumnThatAnUnmarkedRevertBringsBackTakesItsEditOnceThatIsStated(t *testing.T) {
 	for name, statements := range map[string][]string{
 		"an empty one":            {addW, forked, restored, dropW},
 		"with earlier values":     {addW, forked, restored, fillW, dropW},
@@ -258,7 +257,9 @@ func TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit(t *testing.T) {
 		"by the second's values":  {addW, dropW, addW, fillW, forked, restored, dropW},
 		"and with a later insert": {addW, dropW, addW, fillW, forked, restored, dropW, "INSERT INTO `db/work`.t (id) VALUES (3)"},
 	} {
-		assert.Contains(t, revertedUnmarked(t, statements...).ask("CALL dolt_merge('edit')"), "merge successful", name)
+		c := revertedUnmarked(t, statements...)
+		c.mergeAsAdvised("edit", "'--column=t.w=w'")
+		assert.Equal(t, "1", c.ask("SELECT w FROM t WHERE id = 1"), name)
 	}
 }
 
@@ -301,14 +302,15 @@ func TestANewRowLosesNoValueToAColumnThatAnUnmarkedCommitMayHaveCopied(t *testin
 	assert.Contains(t, c.ask("CALL dolt_merge('added')"), "may have put another in its place")
 }
 
-func TestAnUnmarkedRevertOfARebuildGivesColumnsTheirFirstTagsBack(t *testing.T) {
+func TestAnUnmarkedRevertOfARebuildTakesAnEditOnceItsColumnsAreStated(t *testing.T) {
 	for _, last := range []string{dropW, "ALTER TABLE t RENAME COLUMN w TO x"} {
 		c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, forked}, rebuildT, []string{last})...)
-		c.must("CALL dolt_merge('edit')")
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "--column=t.w=")
+		c.must("CALL dolt_merge('edit', '--column=t.v=v', '--column=t.w=w')")
 		c.expect("SELECT w FROM t", "1; 5")
 	}
 	c := revertedUnmarked(t, slices.Concat([]string{addW, fillW, restored, dropW, addW, forked}, rebuildT, []string{dropW})...)
-	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "brought back an earlier one")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "--column=t.w=")
 }
 
 // mergeNewRowAcross runs statements that rename w to x and lose it, restores it by an unmarked commit, and merges an older new row.
@@ -323,7 +325,7 @@ func mergeNewRowAcross(t *testing.T, message string, statements ...string) strin
 
 func TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert(t *testing.T) {
 	const message, undo = `Revert "Revert \"last\""`, "CALL dolt_revert('HEAD')"
-	assert.Contains(t, mergeNewRowAcross(t, message, "DELETE FROM t", undo), "x is 300")
+	assert.Contains(t, mergeNewRowAcross(t, message, "DELETE FROM t", undo), "give '--column=t.w=x'")
 	assert.Contains(t, mergeNewRowAcross(t, message, addW, undo), "may have put another in its place")
 }
 

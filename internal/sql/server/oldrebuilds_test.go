@@ -18,19 +18,20 @@ func renamed(from, to string) string { return "ALTER TABLE t RENAME COLUMN " + f
 func TestAnEarlierReleasesRevertOfARebuildAndOfRenamesCrossesNoColumns(t *testing.T) {
 	swap := []string{renamed("v", "z"), renamed("w", "v"), renamed("z", "w")}
 	for name, tc := range map[string]struct {
-		before, message, want string
-		renames               []string
+		before, message string
+		renames         []string
 	}{
-		"a swap":             {"DO 1", `Revert "all"`, "30,300", swap},
-		"under another name": {"DO 1", "undo", "30,300", swap[:1]},
-		"after a write":      {"UPDATE t SET v = 11 WHERE id = 1", `Revert "all"`, "", swap},
+		"a swap":             {"DO 1", `Revert "all"`, swap},
+		"under another name": {"DO 1", "undo", swap[:1]},
+		"after a write":      {"UPDATE t SET v = 11 WHERE id = 1", `Revert "all"`, swap},
 	} {
 		node := newNode(t)
 		c := serve(t, Options{Node: node}).withTable()
 		c.must(slices.Concat([]string{addW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", tc.before, restored}, rebuildT, tc.renames)...)
 		commitWork(t, node, tc.message, true)
-		assert.Regexp(t, "merge successful|exchanged the names", c.ask("CALL dolt_merge('edit')"), name)
-		assert.Equal(t, tc.want, c.ask("SELECT v, w FROM t WHERE id = 3"), name)
+		assert.Regexp(t, "merge refused.*--column=t.v=", c.ask("CALL dolt_merge('edit')"), name)
+		c.must("CALL dolt_merge('edit', '--column=t.v=v', '--column=t.w=w')")
+		assert.Equal(t, "30,300", c.ask("SELECT v, w FROM t WHERE id = 3"), name)
 	}
 }
 
@@ -52,8 +53,8 @@ func TestARevertOfAnEarlierReleasesRevertOfAReloadLosesNoValue(t *testing.T) {
 	c.must(forked, "INSERT INTO `db/edit`.t VALUES (3, 30)", renamed("v", "x"), restored, "DROP TABLE t",
 		"CREATE TABLE t (id INT PRIMARY KEY, x INT)", "INSERT INTO t VALUES (1, 10), (2, 20)")
 	commitUnmarked(t, node, `Revert "all"`)
-	c.must("CALL dolt_revert('HEAD')")
-	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
+	c.must("CALL dolt_revert('HEAD')", "CALL dolt_merge('edit')")
+	c.expect("SELECT x FROM t", "10; 20; 30")
 }
 
 func TestATableThatWasRebuiltWithOtherRowsAndThenMadeAnewClashes(t *testing.T) {
@@ -105,7 +106,9 @@ func TestAColumnThatARenamedRevertOfARebuildRestoresLosesNoValue(t *testing.T) {
 	c.must(slices.Concat([]string{addW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", restored, dropW, renamed("v", "x")}, rebuildT)...)
 	commitUnmarked(t, node, "undo")
 	c.must(renamed("w", "y"))
-	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "may have put another in its place")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "merge refused")
+	c.must("CALL dolt_merge('edit', '--column=t.v=v', '--column=t.w=y')")
+	c.expect("SELECT v, y FROM t WHERE id = 3", "30,300")
 }
 
 func TestADeleteMergesAcrossAColumnThatWasCopiedTwiceOnceThatIsStated(t *testing.T) {

@@ -2,12 +2,10 @@ package vcs
 
 import (
 	"context"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/sql/table"
-	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // HidesTraces reports whether a commit from elsewhere would have merges or the log leap over itself, or over an ancestor,
@@ -23,8 +21,6 @@ func HidesTraces(ctx context.Context, store table.Store, c *commit.Commit) (bool
 	if covers, err := c.CoversLandmarks(ctx, tree.Source{Chunks: store.Chunks, Cache: store.Cache.Nodes()}, parents); !covers {
 		return true, err
 	}
-	origins, _ := foldedIn(c.Message)
-	origins = slices.DeleteFunc(origins, func(o merge.Origin) bool { return o.Kind != merge.AddedAgain })
-	own, err := ownTraces(ctx, store, c.Commit, parents, origins)
+	own, err := ownTraces(ctx, store, c.Root, parents, account{})
 	return !own.ShowAcrossLeaps(), err
 }

@@ -185,7 +185,6 @@ func (r *Repo) commitInPlaceOf(ctx *sql.Context, d *draft, head branchHead) (*co
 	if owns, err := adopts(ctx, tree.Source{Chunks: d.chunks, Cache: r.nodes}, head.Commit); err != nil {
 		return nil, err
 	} else if owns {
-		d.Meta.Message = withOrigins(d.Meta.Message, originsIn(head.Message))
 		return r.commitAdopting(ctx, d, parents[0], parents[1])
 	}
 	return r.mergingOf(d).amend(ctx, head.Commit, parents, d.Root, d.Meta)

@@ -100,7 +100,7 @@ func (c *change) merge(
 	case merged.Root == ours.Root:
 		return Outcome{Head: ours.Addr}, nil, nil
 	default:
-		made, err = c.merging().fold(ctx, base, ours, theirs, merged.Root, options.Meta)
+		made, err = c.merging().fold(ctx, folding{base: base, ours: ours, theirs: theirs, root: merged.Root}, options.Meta)
 	}
 	if err != nil {
 		return Outcome{}, nil, err

@@ -3,11 +3,13 @@ package vcs
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/merge"
@@ -35,13 +37,14 @@ func (t *Tx) Revert(ctx *sql.Context, at Name, specs []string, options PickOptio
 		return chunk.Addr{}, errors.New("--column takes one revision or range, since a name may mean another column in each")
 	}
 	return t.pickEach(ctx, at, specs, func(c *change, head *commit.Commit, picked span) (*commit.Commit, error) {
-		message, err := c.merging().revertMessage(ctx, options.Message, picked)
-		if err != nil {
-			return nil, err
+		undoing, revert := options, serial.Undoes
+		if undone, _ := splitMessage(picked.to); undoing.Message == "" {
+			undoing.Message = revertPrefix + strconv.Quote(undone)
 		}
-		undoing := options
-		undoing.Message = message
-		return c.pick(ctx, head, picked.to, picked.from, undoing)
+		if picked.to.Notes.Revert == serial.Undoes {
+			revert = serial.Redoes
+		}
+		return c.pick(ctx, folding{base: picked.to, ours: head, theirs: picked.from, revert: revert}, undoing)
 	})
 }
 
@@ -53,12 +56,12 @@ func (t *Tx) CherryPick(ctx *sql.Context, at Name, spec string, options PickOpti
 		}
 		copying := options
 		if copying.Message == "" {
-			copying.Message = picked.to.Message
+			copying.Message, _ = splitMessage(picked.to)
 		}
 		if copying.KeepAuthor {
 			copying.Author = picked.to.Author
 		}
-		return c.pick(ctx, head, picked.from, picked.to, copying)
+		return c.pick(ctx, folding{base: picked.from, ours: head, theirs: picked.to}, copying)
 	}
 	return t.pickEach(ctx, at, []string{spec}, step)
 }
@@ -127,19 +130,19 @@ func (c *change) findSpan(ctx *sql.Context, at Name, spec string) (span, error) 
 	return span{from: from.Commit, to: to.Commit}, err
 }
 
-// pick commits on head the change that leads from one commit to another.
-func (c *change) pick(ctx *sql.Context, head, from, to *commit.Commit, options PickOptions) (*commit.Commit, error) {
-	if from.Root == to.Root && !options.AllowEmpty {
+// pick makes the root value of a folding, and commits it.
+func (c *change) pick(ctx *sql.Context, f folding, options PickOptions) (*commit.Commit, error) {
+	if f.base.Root == f.theirs.Root && !options.AllowEmpty {
 		return nil, errors.New("nothing to commit: that revision changes no table")
 	}
-	merged, err := c.merging().mergeOn(ctx, from, head, to, options.Choices)
+	merged, err := c.merging().mergeOn(ctx, f.base, f.ours, f.theirs, options.Choices)
 	if err != nil {
 		return nil, refuseClash(err)
 	}
-	if merged.Root == head.Root && !options.AllowEmpty {
+	if f.root = merged.Root; f.root == f.ours.Root && !options.AllowEmpty {
 		return nil, errors.New("no changes were made, nothing to commit")
 	}
-	return c.merging().fold(ctx, from, head, to, merged.Root, options.Meta)
+	return c.merging().fold(ctx, f, options.Meta)
 }
 
 func refuseClash(err error) error {

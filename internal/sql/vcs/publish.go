@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // publicationMessage does not name the source, which the branch's readers may have no right to know.
@@ -89,7 +90,41 @@ func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
 	if err != nil || isPublished {
 		return p.head, err
 	}
-	return p.write(ctx, addr)
+	return p.write(ctx, root, addr)
+}
+
+func (p publishing) write(ctx *sql.Context, root *table.Root, addr chunk.Addr) (*commit.Commit, error) {
+	var n notes
+	var parents []*commit.Commit
+	var err error
+	if p.head != nil {
+		n, err = p.notesSinceHead(ctx, root, addr)
+		parents = append(parents, p.head)
+	}
+	if err == nil {
+		n.stamp, err = p.m.stampFor(ctx, p.source.Commit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.m.commitWith(ctx, n, addr, p.Meta, parents...)
+}
+
+// notesSinceHead names only tables and columns of the head and of root. It leaves out the first defaults and the passing
+// names of new columns, which the branch has never shown.
+func (p publishing) notesSinceHead(ctx *sql.Context, root *table.Root, addr chunk.Addr) (n notes, _ error) {
+	if parted, err := p.m.partingOf(ctx, p.head, p.source.Commit); err != nil {
+		return n, err
+	} else if !parted.isKnown() { // even of a table that looks as it did
+		names, err := root.AllNames(ctx)
+		for _, name := range names {
+			n.origins = append(n.origins, merge.Origin{Kind: merge.StepsUnknown, Table: name})
+		}
+		return n, err
+	}
+	n, err := p.m.notesFor(ctx, folding{base: p.head, ours: p.head, theirs: p.source.Commit, root: addr})
+	n.origins = slices.DeleteFunc(n.origins, func(o merge.Origin) bool { return o.Kind == merge.Began || o.IsPassingName() })
+	return n, err
 }
 
 // keepNamed refuses a branch whose history has anything else, since its readers would see that all the same.

@@ -80,9 +80,9 @@ func (m merging) redefinedBy(ctx context.Context, c *commit.Commit) (own []strin
 		}
 		own = slices.DeleteFunc(names, func(name string) bool { return i > 0 && !slices.Contains(own, name) })
 	}
-	folded, _ := foldedIn(c.Message)
-	for _, origin := range folded {
+	told, err := m.accountOf(ctx, c, parents)
+	for _, origin := range told.origins {
 		own = append(own, origin.Table)
 	}
-	return own, nil
+	return own, err
 }

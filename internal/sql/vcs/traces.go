@@ -1,9 +1,10 @@
 package vcs
 
 import (
-	"cmp"
 	"context"
 	"iter"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -20,21 +21,35 @@ func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit
 		thorough.inFull = true
 		b.InFull = func(ctx context.Context) (merge.Branches, error) { return thorough.branches(ctx, base, ours, theirs) }
 	}
-	if b.ByUs, err = m.tracesBetween(ctx, base, ours); err == nil {
-		b.ByThem, err = m.tracesBetween(ctx, base, theirs)
+	if b.ByUs, b.ToOurs, b.ForeignToUs, err = m.between(ctx, base, ours); err == nil {
+		b.ByThem, b.ToTheirs, b.ForeignToThem, err = m.between(ctx, base, theirs)
 	}
-	b.ToOurs, b.ToTheirs = m.lineage(base, ours, b.ByUs), m.lineage(base, theirs, b.ByThem)
-	b.ForeignToUs, b.ForeignToThem = m.foreignSteps(base, ours, b.ByUs), m.foreignSteps(base, theirs, b.ByThem)
 	return b, err
 }
 
-// tracesBetween looks both ways, since the base of a revert or a cherry-pick need not be an ancestor.
-func (m merging) tracesBetween(ctx context.Context, base, side *commit.Commit) (both merge.Traces, _ error) {
-	ahead, aheadErr := m.tracesSince(ctx, base, side)
-	both.Add(ahead)
-	behind, behindErr := m.tracesSince(ctx, side, base)
-	both.Add(behind)
-	return both, cmp.Or(aheadErr, behindErr)
+// between is branches for one side.
+func (m merging) between(
+	ctx context.Context, base, side *commit.Commit,
+) (traces merge.Traces, _ *merge.Lineage, foreign merge.ForeignSteps, _ error) {
+	p, err := m.partingOf(ctx, base, side)
+	if err != nil {
+		return traces, nil, nil, err
+	} else if !p.isKnown() {
+		leg := unknownLeg(base, side)
+		traces, err = merge.TracesOf(ctx, m.historyStore(), leg.Step, leg.Origins...)
+		return traces, m.lineage(p, traces), nil, err
+	}
+	for _, s := range p.segments() {
+		found, err := m.tracesSince(ctx, s.since, s.head)
+		if err != nil {
+			return traces, nil, nil, err
+		}
+		traces.Add(found)
+	}
+	if traces.MayHideDrops {
+		foreign = m.foreignSteps(p.segments())
+	}
+	return traces, m.lineage(p, traces), foreign, nil
 }
 
 // historyStore also reads the commits that are only staged.
@@ -42,15 +57,24 @@ func (m merging) historyStore() table.Store {
 	return table.Store{Cache: m.store.Cache, Chunks: m.chunks}
 }
 
-// commit writes one. It is routine unless it leaves a trace that every merge across it must see.
+// commit writes one that has nothing to tell.
 func (m merging) commit(
 	ctx context.Context, root chunk.Addr, meta commit.Meta, parents ...*commit.Commit,
 ) (*commit.Commit, error) {
+	return m.commitWith(ctx, notes{}, root, meta, parents...)
+}
+
+// commitWith writes a commit, which is routine unless it leaves a trace that every merge across it must see.
+func (m merging) commitWith(
+	ctx context.Context, n notes, root chunk.Addr, meta commit.Meta, parents ...*commit.Commit,
+) (*commit.Commit, error) {
 	write := commit.Write
-	meta.Mark = max(meta.Mark, serial.Own)
+	if meta.Mark != serial.OwnMerge {
+		meta = n.onto(meta)
+	}
 	// A commit whose tables cannot be read is a landmark, and it is for a merge to fail on it.
-	own, unread := m.tracesOver(ctx, serial.Commit{Root: root, Message: meta.Message}, parents)
-	if unread == nil && own.IsRoutine() && !hasDoubts(meta.Message) {
+	own, unread := ownTraces(ctx, m.historyStore(), root, parents, account{notes: n})
+	if unread == nil && own.IsRoutine() && meta.Notes.Bytes == 0 {
 		write = commit.WriteRoutine
 	}
 	return write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, parents...)
@@ -62,58 +86,38 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (merge.Traces, 
 	if err != nil {
 		return merge.Traces{}, err
 	}
-	own, err := m.tracesOver(ctx, c.Commit, parents)
-	if err != nil || !mayHideDrops(c) {
-		return own, err
+	told, err := m.accountOf(ctx, c, parents)
+	if err != nil {
+		return merge.Traces{}, err
 	}
-	step, err := m.foreignStep(ctx, c, parents[0])
-	own.MayHideDrops = step.IsUntold && step.From != step.To || len(step.Doubts) > 0
+	own, err := ownTraces(ctx, m.historyStore(), c.Root, parents, told)
+	own.MayHideDrops = len(parents) == 1 && (len(told.doubts) > 0 || (c.IsForeign() || told.mayRevert) && c.Root != parents[0].Root)
 	return own, err
 }
 
-// mayHideDrops reports whether a commit may have dropped and added again a column or a table without a trace, or stands
-// for one that may.
-func mayHideDrops(c *commit.Commit) bool {
-	return len(c.Parents) == 1 && (c.IsForeign() || hasDoubts(c.Message))
+// foreignSteps yields the commits that may have dropped and added again a column or a table without a trace, or that stand
+// for ones that may.
+func (m merging) foreignSteps(segments []segment) merge.ForeignSteps {
+	for i, s := range segments {
+		way := func(ctx *sql.Context) (merge.Way, error) { return m.wayfinder().past(ctx, s.head) }
+		segments[i].past = &merge.Past{Way: way, Steps: m.foreignStepsIn(segment{head: s.head})}
+	}
+	return m.foreignStepsIn(segments...)
 }
 
-// foreignStep takes a commit that mayHideDrops. Earlier releases did not mark their reverts either. So one is searched only
-// if it names nothing that it has made anew, and the commit whose change it may undo or redo may be Dolt's too.
-func (m merging) foreignStep(ctx context.Context, c, parent *commit.Commit) (merge.ForeignStep, error) {
-	step := merge.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: c.IsForeign(), Doubts: doubtsIn(c.Message)}
-	if !step.IsUntold || !step.IsRevert {
-		return step, nil
-	}
-	origins, undoes := foldedIn(c.Message)
-	step.IsUntold, step.Undoes = len(origins) == 0 && parent.IsForeign(), undoes
-	if !step.IsUntold || undoes || len(parent.Parents) == 0 {
-		return step, nil
-	}
-	redone, err := commit.Load(ctx, m.chunks, parent.Parents[0])
-	step.IsUntold = err == nil && redone.IsForeign()
-	return step, err
-}
-
-// foreignSteps takes the traces between the two commits, and like those looks both ways.
-func (m merging) foreignSteps(base, side *commit.Commit, traces merge.Traces) merge.ForeignSteps {
-	if !traces.MayHideDrops {
-		return nil
-	}
+func (m merging) foreignStepsIn(segments ...segment) merge.ForeignSteps {
 	return func(ctx context.Context) iter.Seq2[merge.ForeignStep, error] {
 		return func(yield func(merge.ForeignStep, error) bool) {
-			for _, ends := range [][]*commit.Commit{{side, base}, {base, side}} {
-				for c, err := range commit.Landmarks(ctx, m.source(), ends[:1], ends[1:]) {
-					var parent *commit.Commit
-					if err == nil && mayHideDrops(c) {
-						parent, err = commit.Load(ctx, m.chunks, c.Parents[0])
+			for _, s := range segments {
+				for c, err := range commit.Landmarks(ctx, m.source(), []*commit.Commit{s.head}, s.excluded()) {
+					var step *merge.ForeignStep
+					if err == nil {
+						step, err = m.foreignStep(ctx, c, s.past)
 					}
 					if err != nil {
 						yield(merge.ForeignStep{}, err)
 						return
-					} else if parent == nil {
-						continue
-					}
-					if step, err := m.foreignStep(ctx, c, parent); !yield(step, err) || err != nil {
+					} else if step != nil && !yield(*step, nil) {
 						return
 					}
 				}
@@ -122,16 +126,28 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces merge.Traces) me
 	}
 }
 
-func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (merge.Traces, error) {
-	origins, _ := foldedIn(c.Message)
-	return ownTraces(ctx, m.historyStore(), c, parents, origins)
+// foreignStep gives nil for a commit that is none.
+func (m merging) foreignStep(ctx context.Context, c *commit.Commit, past *merge.Past) (*merge.ForeignStep, error) {
+	if len(c.Parents) != 1 || !isUnvouched(c) && c.Notes.Bytes == 0 {
+		return nil, nil
+	}
+	parents, err := commit.LoadParents(ctx, m.chunks, c)
+	if err != nil {
+		return nil, err
+	}
+	told, err := m.accountOf(ctx, c, parents)
+	step := &merge.ForeignStep{Step: told.stepOver(c.Root, parents[0]), IsUntold: c.IsForeign(), Doubts: told.doubts}
+	if told.mayRevert {
+		step.Past = past
+	}
+	return step, err
 }
 
 func ownTraces(
-	ctx context.Context, store table.Store, c serial.Commit, parents []*commit.Commit, origins []merge.Origin,
+	ctx context.Context, store table.Store, root chunk.Addr, parents []*commit.Commit, told account,
 ) (own merge.Traces, _ error) {
 	for i, parent := range parents {
-		found, err := merge.TracesOf(ctx, store, stepOf(c, parent), origins...)
+		found, err := merge.TracesOf(ctx, store, told.stepOver(root, parent), told.origins...)
 		if err != nil {
 			return own, err
 		}
@@ -145,6 +161,6 @@ func ownTraces(
 	return own, nil
 }
 
-func stepOf(c serial.Commit, parent *commit.Commit) table.Step {
-	return table.Step{From: parent.Root, To: c.Root, IsRevert: isRevert(c.Message)}
+func (a account) stepOver(root chunk.Addr, parent *commit.Commit) table.Step {
+	return table.Step{From: parent.Root, To: root, IsRevert: a.revert != serial.NoRevert}
 }

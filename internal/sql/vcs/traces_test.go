@@ -55,7 +55,7 @@ func TestTheWalksOfManyRevertsReadEachCommitAboutOnce(t *testing.T) {
 		for i := range commits {
 			meta := commit.Meta{Message: strconv.Itoa(i)}
 			if i == marked {
-				meta.Message = withOrigins(meta.Message, []merge.Origin{{Table: "t"}})
+				meta = notes{origins: []merge.Origin{{Table: "t"}}}.onto(meta)
 			}
 			head, err = commit.Write(ctx, chunks, m.store.Cache.Nodes(), head.Root, meta, head)
 			require.NoError(t, err)
@@ -88,11 +88,11 @@ func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
 	old, err := m.commit(ctx, main.Root, commit.Meta{Message: "old"}, main)
 	require.NoError(t, err)
 	for i := range commits {
-		var meta commit.Meta
+		var n notes
 		if i == commits/2 {
-			meta.Message = withOrigins("", []merge.Origin{{Table: "t"}})
+			n.origins = []merge.Origin{{Table: "t"}}
 		}
-		main, err = m.commit(ctx, main.Root, meta, main)
+		main, err = m.commitWith(ctx, n, main.Root, commit.Meta{}, main)
 		require.NoError(t, err)
 	}
 	m = afresh()

@@ -25,17 +25,15 @@ type wayfinder struct {
 	brought map[[2]chunk.Addr][]merge.Origin
 	// known has the commits that the transaction's walks know, so that each of many reverts need not read the others again.
 	known map[chunk.Addr]*step
-	// isInPast says that its ways are the past of a leg, and need none of their own.
-	isInPast bool
 }
 
 // lineage takes the traces between the two commits.
-func (m merging) lineage(base, side *commit.Commit, traces merge.Traces) *merge.Lineage {
+func (m merging) lineage(p parting, traces merge.Traces) *merge.Lineage {
 	return merge.NewLineage(func(ctx *sql.Context, inFull bool) (merge.Way, merge.Way, error) {
 		if !inFull && !traces.Reshape() {
-			return merge.DirectWays(base.Root, side.Root)
+			return merge.DirectWays(p.base.Root, p.side.Root)
 		}
-		return m.wayfinder().ways(ctx, base, side, inFull)
+		return m.wayfinder().waysFrom(ctx, p, inFull)
 	})
 }
 
@@ -67,21 +65,31 @@ func (m merging) wayfinder() wayfinder {
 }
 
 func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool) (behind, ahead merge.Way, _ error) {
-	f.inFull = inFull
-	fork, err := commit.MergeBase(ctx, f.source(), base, side)
-	if errors.Is(err, commit.ErrUnrelated) {
-		return merge.DirectWays(base.Root, side.Root, merge.Leg{Step: table.Step{From: base.Root, To: side.Root}})
-	} else if err != nil {
+	p, err := f.partingOf(ctx, base, side)
+	if err != nil {
 		return behind, ahead, err
 	}
-	behind, behindErr := f.way(ctx, fork, base)
-	ahead, aheadErr := f.way(ctx, fork, side)
-	if err := cmp.Or(behindErr, aheadErr); err != nil || len(behind.Legs) == 0 || len(ahead.Legs) == 0 {
+	return f.waysFrom(ctx, p, inFull)
+}
+
+func (f wayfinder) waysFrom(ctx *sql.Context, p parting, inFull bool) (behind, ahead merge.Way, _ error) {
+	if f.inFull = inFull; !p.isKnown() {
+		return merge.DirectWays(p.base.Root, p.side.Root, unknownLeg(p.base, p.side))
+	}
+	behind, behindErr := f.way(ctx, p.underBase, p.base)
+	ahead, aheadErr := f.way(ctx, p.underSide, p.side)
+	ahead.MayRetell = p.mayRetell
+	if err := cmp.Or(behindErr, aheadErr); err != nil || len(behind.Legs) == 0 || len(ahead.Legs) == 0 || p.underBase != p.underSide {
 		return behind, ahead, err
 	}
-	forks, err := commit.MergeBases(ctx, f.source(), base, side)
+	forks, err := commit.MergeBases(ctx, f.source(), p.base, p.side)
 	ahead.Overlaps = len(forks) > 1
 	return behind, ahead, err
+}
+
+// unknownLeg is for commits that nothing relates.
+func unknownLeg(from, to *commit.Commit) merge.Leg {
+	return merge.Leg{Step: table.Step{From: from.Root, To: to.Root}, Origins: []merge.Origin{{Kind: merge.StepsUnknown}}}
 }
 
 // way leads from a commit to one of its descendants.
@@ -107,7 +115,7 @@ const maxPast = 4096
 
 // past leads to a commit from the first of its history, or from maxPast landmarks before it.
 func (f wayfinder) past(ctx *sql.Context, to *commit.Commit) (merge.Way, error) {
-	f.isInPast, f.inFull, f.brought = true, false, map[[2]chunk.Addr][]merge.Origin{}
+	f.inFull = false
 	from := to
 	for i := 0; i < maxPast && len(from.Parents) > 0; i++ {
 		parent, err := commit.Load(ctx, f.chunks, from.Parents[0])
@@ -136,11 +144,10 @@ func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*merg
 	}
 	var leg merge.Leg
 	if len(parents) == 1 {
-		leg.Step, leg.TellsAll = stepOf(c.Commit, parents[0]), c.Mark != serial.Unmarked
-		leg.Origins, leg.Undoes = foldedIn(c.Message)
-		if leg.IsUnmarked = !leg.TellsAll; leg.IsRevert && leg.IsUnmarked && !f.isInPast {
-			leg.Past = func(ctx *sql.Context) (merge.Way, error) { return f.past(ctx, parents[0]) }
-		}
+		var told account
+		told, err = f.accountOf(ctx, c, parents)
+		leg.Step, leg.Origins, leg.Undoes = told.stepOver(c.Root, parents[0]), told.origins, told.revert == serial.Undoes
+		leg.TellsAll, leg.IsUnmarked = told.tellsAll, !told.tellsAll
 	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
 		leg.Step = table.Step{From: parents[0].Root, To: c.Root}
 		leg.Origins, err = f.broughtBy(ctx, c, parents[0], parents[1])
@@ -195,7 +202,7 @@ func (f wayfinder) broughtBy(ctx *sql.Context, merged, ours, theirs *commit.Comm
 	}
 	base, err := commit.MergeBase(ctx, f.source(), ours, theirs)
 	if errors.Is(err, commit.ErrUnrelated) {
-		return nil, nil
+		return unknownLeg(ours, merged).Origins, nil
 	} else if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,8 @@ type Meta struct {
 	Message           string
 	// Mark is stored unless the commit is routine. One that is marked as a merge never is.
 	Mark serial.Mark
+	// Notes goes with the mark Noted.
+	Notes serial.Notes `cbor:"-"`
 }
 
 func load[T any, Chunks chunk.Getter](
@@ -84,7 +86,7 @@ func write(
 	}
 	c := &Commit{Commit: begun}
 	if c.Landmark == (serial.Landmark{}) || meta.Mark == serial.OwnMerge {
-		c.Landmark, c.Mark = serial.Landmark{}, meta.Mark
+		c.Landmark, c.Mark, c.Notes = serial.Landmark{}, meta.Mark, meta.Notes
 	}
 	c.Height, c.Author, c.Committer, c.Message = 1, asStored(meta.Author), asStored(meta.Committer), meta.Message
 	if c.Landmark != (serial.Landmark{}) {

@@ -27,6 +27,8 @@ type Commit struct {
 	Signature         string
 	Landmark          Landmark
 	Mark              Mark
+	// Notes is zero unless the Mark is Noted.
+	Notes Notes
 	// Latest is no earlier than the Committer's time, of this commit and of each ancestor that its Landmark neither is
 	// nor reaches. It is zero without a Landmark, and if that is not known, as in the commits of earlier releases.
 	Latest time.Time
@@ -41,7 +43,7 @@ func DecodeCommit(data []byte) (Commit, error) {
 		Author:  Signer{Name: r.string(o, 4), Email: r.string(o, 5), Time: r.time(o, 8)},
 		Message: r.string(o, 6), Signature: r.string(o, 9),
 	}
-	c.Landmark, c.Mark, c.Latest = r.landmark(o, 0)
+	r.landmark(o, 0, &c)
 	c.Committer = Signer{
 		Name: cmp.Or(r.string(o, 10), c.Author.Name), Email: cmp.Or(r.string(o, 11), c.Author.Email),
 		Time: r.time(o, 7),
@@ -62,7 +64,7 @@ func DecodeCommitRoot(data []byte) (chunk.Addr, error) {
 // Encode writes a DCMT message.
 func (c *Commit) Encode() []byte {
 	b := newBuilder(512 + len(c.Message))
-	b.landmark(c.Landmark, c.Mark, c.Latest)
+	b.landmark(c)
 	parentAddrs := make([]byte, 0, 2*chunk.AddrSize)
 	for _, parent := range c.Parents {
 		parentAddrs = append(parentAddrs, parent[:]...)

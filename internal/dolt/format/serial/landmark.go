@@ -31,10 +31,32 @@ const (
 	Own
 	// OwnMerge also says that it is a merge, which its parents alone do not show.
 	OwnMerge
+	// Noted is Own for a commit that has Notes.
+	Noted
+)
+
+// Notes tells a writer's own words in a commit's message from its user's. It stands in the place of a landmark's height:
+//
+//	bytes(4) revert(1) zeros(23) tag(4)
+type Notes struct {
+	// Bytes counts those at the end of the message that are the writer's.
+	Bytes  uint32
+	Revert Revert
+}
+
+// Revert says whether a commit takes back a change.
+type Revert uint8
+
+// A revert of one that Undoes a change Redoes it.
+const (
+	NoRevert Revert = iota
+	Undoes
+	Redoes
 )
 
 const (
 	mergeTag = "RCM1"
+	notedTag = "RCN1"
 	// These tags must change if more kinds of commit come to count as landmarks, so that the old ones are not heeded,
 	// unless a merge can tell when to look among those, as it can for a renamed column.
 	landmarkTag  = "RCL1"
@@ -43,13 +65,16 @@ const (
 	datedSize    = 8 + landmarkSize
 )
 
-func (b builder) landmark(l Landmark, mark Mark, latest time.Time) {
+func (b builder) landmark(c *Commit) {
+	l, mark, latest := c.Landmark, c.Mark, c.Latest
 	data, tag := make([]byte, 0, datedSize), landmarkTag
 	switch {
 	case l == (Landmark{}) && mark == Unmarked:
 		return
 	case mark == OwnMerge:
 		tag = mergeTag
+	case mark == Noted && l == (Landmark{}):
+		l, tag = Landmark{Height: uint64(c.Notes.Bytes) | uint64(c.Notes.Revert)<<32}, notedTag
 	case l != (Landmark{}) && !latest.IsZero():
 		data, tag = binary.LittleEndian.AppendUint64(data, uint64(latest.UnixMilli())), datedTag
 	}
@@ -58,19 +83,24 @@ func (b builder) landmark(l Landmark, mark Mark, latest time.Time) {
 }
 
 // landmark reads what follows the address in a slot.
-func (r *reader) landmark(o object, slot int) (l Landmark, mark Mark, latest time.Time) {
+func (r *reader) landmark(o object, slot int, c *Commit) {
 	data := r.trailer(o, slot)
-	size := len(data)
-	switch {
+	var latest time.Time
+	switch size := len(data); {
 	case size == landmarkSize && bytes.HasSuffix(data, []byte(mergeTag)):
-		return l, OwnMerge, latest
+		c.Mark = OwnMerge
+		return
+	case size == landmarkSize && bytes.HasSuffix(data, []byte(notedTag)) && Revert(data[4]) <= Redoes:
+		c.Mark, c.Notes = Noted, Notes{Bytes: binary.LittleEndian.Uint32(data), Revert: Revert(data[4])}
+		return
 	case size == datedSize && bytes.HasSuffix(data, []byte(datedTag)):
 		data, latest = data[8:], time.UnixMilli(int64(binary.LittleEndian.Uint64(data))).UTC()
 	case size != landmarkSize || !bytes.HasSuffix(data, []byte(landmarkTag)):
-		return l, Unmarked, latest
+		return
 	}
-	if l = (Landmark{Height: binary.LittleEndian.Uint64(data), Addr: chunk.Addr(data[8:])}); l == (Landmark{}) {
-		return l, Own, time.Time{}
+	if c.Landmark = (Landmark{Height: binary.LittleEndian.Uint64(data), Addr: chunk.Addr(data[8:])}); c.Landmark == (Landmark{}) {
+		c.Mark = Own
+	} else {
+		c.Latest = latest
 	}
-	return l, Unmarked, latest
 }

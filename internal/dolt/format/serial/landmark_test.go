@@ -18,6 +18,7 @@ func TestOneReaderKnowsEachEndingOfACommit(t *testing.T) {
 		named + "RCL1":   {Landmark: landmark},
 		unnamed + "RCL1": {Mark: serial.Own},
 		unnamed + "RCM1": {Mark: serial.OwnMerge},
+		"\x03\x01\x00\x00\x02" + unnamed[5:] + "RCN1":       {Mark: serial.Noted, Notes: serial.Notes{Bytes: 259, Revert: serial.Redoes}},
 		"\x05\x00\x00\x00\x00\x00\x00\x00" + named + "RCL2": {Landmark: landmark, Latest: time.UnixMilli(5).UTC()},
 	} {
 		signer := serial.Signer{Name: "ann", Time: time.UnixMilli(3).UTC()}

@@ -16,8 +16,6 @@ type columnLives struct {
 	// table is the latest version, and columns has an entry for each of its columns.
 	table   *table.Contents
 	columns []columnLife
-	// first is the version with which they began.
-	first *table.Contents
 	// buried has those that were dropped, oldest first.
 	buried []buriedColumn
 	// fleeting has the names of those that came and went within one leg.
@@ -49,8 +47,6 @@ type columnLife struct {
 	again int
 	// folded says that only a commit's message tells of its birth.
 	folded bool
-	// mayBeAnother says that the revert which seems to have brought it back may have restored another with its tag.
-	mayBeAnother bool
 	// cause is the leg of its birth, without origins.
 	cause Leg
 }
@@ -110,7 +106,7 @@ func newColumnLife(c *layout.Column, born bool, time int) columnLife {
 }
 
 func newColumnLives(contents *table.Contents, born bool, time int) columnLives {
-	lives := columnLives{table: contents, first: contents}
+	lives := columnLives{table: contents}
 	for i := range contents.Layout.Columns {
 		lives.columns = append(lives.columns, newColumnLife(&contents.Layout.Columns[i], born, time))
 	}
@@ -171,10 +167,7 @@ func (l *columnLives) recreate(later *table.Contents, keepsTags bool, time int, 
 			sources[i] = -1
 		}
 	}
-	if !table.ShareTag(l.table.Layout, later.Layout) && !leg.TellsAll && len(leg.Origins) == 0 {
-		l.weighFirstTags(sources, later, leg)
-	}
-	l.become(later, l.withFirstTags(sources, later, leg), time, leg)
+	l.become(later, sources, time, leg)
 	l.justFilled = later.Count > 0
 	for i := range l.buried {
 		if b := &l.buried[i]; b.droppedAt == time {
@@ -277,16 +270,10 @@ func (l *columnLives) revived(column *layout.Column, later *table.Contents, isAd
 		}
 		return -1
 	}
-	if candidates == nil && !leg.TellsAll {
-		candidates = l.buriedOnceWith(column.Tag)
-	}
 	for _, at := range candidates {
 		if b := &l.buried[at]; b.undone != leg.Undoes && (isAdded || !b.lookalike && table.SameContents(b.before, later)) {
 			return at
 		}
-	}
-	if isAdded && !leg.TellsAll && len(candidates) > 0 {
-		return candidates[0] // the message of a range is only that of its last commit, which may be a revert
 	}
 	return -1
 }
@@ -295,16 +282,6 @@ func (l *columnLives) revived(column *layout.Column, later *table.Contents, isAd
 func (l *columnLives) buriedWith(tag uint64) (found []int) {
 	for at, b := range slices.Backward(l.buried) {
 		if b.lastTag() == tag {
-			found = append(found, at)
-		}
-	}
-	return found
-}
-
-// buriedOnceWith also lists those that began with the tag, and lost it when their table was made anew.
-func (l *columnLives) buriedOnceWith(tag uint64) (found []int) {
-	for at, b := range slices.Backward(l.buried) {
-		if b.lastTag() == tag || b.tag == tag {
 			found = append(found, at)
 		}
 	}

@@ -20,6 +20,8 @@ type Way struct {
 	Legs []Leg
 	// Overlaps says that the way to a side brings some of the very commits that the way to the base does, by crosswise merges.
 	Overlaps bool
+	// MayRetell says that a publication on one of the two ways may stand for commits of the other, and for later ones.
+	MayRetell bool
 }
 
 // Leg is a commit on a Way.
@@ -36,8 +38,6 @@ type Leg struct {
 	Origins    []Origin
 	// passingNames is set by forTable.
 	passingNames []Origin
-	// Past is only for a revert that may not tell all. It leads up to that, from long before the way begins.
-	Past func(*sql.Context) (Way, error)
 }
 
 // descent is what has become of the tables along a Way. It has only those that a leg changed, or that were asked for.
@@ -253,7 +253,6 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 	for _, l := range a.others {
 		l.noteStranger(a.table, leg)
 		returns := a.wasVacant && a.source == ""
-		l.unsure = l.unsure || returns && l.returnsInDoubt(a.table, leg)
 		l.recreate(a.table, returns && l.returnsWithTags(a.table, leg), d.time, leg)
 	}
 	lives := slices.Concat(a.own, a.others)
@@ -293,8 +292,7 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 		}
 		unsure = byTags == recreated
 	}
-	if recreated && !table.ShareTag(old.Layout, a.table.Layout) && leg.IsUnmarked && len(leg.Origins) == 0 &&
-		!table.ShareTag(a.own[0].first.Layout, a.table.Layout) {
+	if recreated && !table.ShareTag(old.Layout, a.table.Layout) && leg.IsUnmarked && len(leg.Origins) == 0 {
 		// Only its rows can show that the commit which rebuilt it has not also given a column's name to another.
 		copied, err := isCopy(ctx, d.start, a.table, old, true)
 		if err != nil {
@@ -303,12 +301,9 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 		unsure = !copied
 	}
 	for _, l := range a.own {
-		if err := d.doubtRevivals(ctx, l, a.table, leg); err != nil {
-			return err
-		}
 		if l.unsure = l.unsure || unsure; !recreated {
 			sources := pairColumns(old.Layout, a.table.Layout, false, leg.Origins)
-			l.become(a.table, l.withFirstTags(sources, a.table, leg), d.time, leg)
+			l.become(a.table, sources, d.time, leg)
 			continue
 		}
 		l.noteStranger(a.table, leg)

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -24,8 +25,10 @@ type ForeignSteps func(context.Context) iter.Seq2[ForeignStep, error]
 // ForeignStep is a commit whose writer would not have told of a drop, or one that stands for such commits.
 type ForeignStep struct {
 	table.Step
-	// IsUntold says that the tables must be searched for the signs. A revert that Undoes has them the other way round.
-	IsUntold, Undoes bool
+	// IsUntold says that the tables must be searched for the signs.
+	IsUntold bool
+	// Past is nil unless its message calls it a revert.
+	Past *Past
 	// Doubts are its origins of the kind MayBeAddedAgain.
 	Doubts []Origin
 }
@@ -35,10 +38,12 @@ type suspicion struct {
 	// emptied has the tags of the columns that it left with nothing but their defaults.
 	emptied  []uint64
 	refilled bool
+	// crossed says that it may have given columns each other's names.
+	crossed bool
 }
 
 func (s suspicion) and(other suspicion) suspicion {
-	return suspicion{slices.Concat(s.emptied, other.emptied), s.refilled || other.refilled}
+	return suspicion{slices.Concat(s.emptied, other.emptied), s.refilled || other.refilled, s.crossed || other.crossed}
 }
 
 // suspectDrops completes the kinship of a side.
@@ -58,7 +63,7 @@ func suspectDrops(ctx *sql.Context, store table.Store, steps ForeignSteps, side 
 		if err != nil && !table.IsBadDefinition(err) {
 			return err
 		}
-		k.passed = k.passed || found.refilled
+		k.passed, k.unsure = k.passed || found.refilled, k.unsure || found.crossed
 		for _, tag := range found.emptied {
 			if at := side.Layout.ColumnByTag(tag); at >= 0 && k.sources[at] >= 0 && !slices.Contains(k.emptied, at) {
 				k.emptied = append(k.emptied, at)
@@ -72,14 +77,24 @@ func suspectDrops(ctx *sql.Context, store table.Store, steps ForeignSteps, side 
 func (s ForeignStep) suspect(
 	ctx *sql.Context, store table.Store, names []string, contents *table.Contents,
 ) (found suspicion, _ error) {
+	own, err := s.suspectOwn(ctx, store, names, contents)
+	if err != nil || s.Past == nil {
+		return own, err
+	}
+	revived, revivedErr := s.suspectRevival(ctx, store, names)
+	undone, undoneErr := s.suspectUndoneDrop(ctx, store, names, contents)
+	return own.and(revived).and(undone), cmp.Or(revivedErr, undoneErr)
+}
+
+// suspectOwn leaves out what the step may have done as a revert.
+func (s ForeignStep) suspectOwn(
+	ctx *sql.Context, store table.Store, names []string, contents *table.Contents,
+) (suspicion, error) {
 	told, err := s.told(ctx, store, names)
 	if err != nil || !s.IsUntold {
 		return told, err
 	}
-	if s.Undoes {
-		s.From, s.To = s.To, s.From
-	}
-	found, err = suspectAny(ctx, store, s.Step, names, contents)
+	found, err := suspectAny(ctx, store, s.Step, names, contents)
 	return found.and(told), err
 }
 
@@ -113,6 +128,9 @@ func (t *broughtTable) doubts(ctx *sql.Context, store table.Store, steps Foreign
 	k := kinship{sources: t.byThem.sources, names: t.byThem.names, emptied: slices.Clone(t.byThem.emptied)}
 	if err := suspectDrops(ctx, store, steps, t.theirs, &k); err != nil {
 		return nil, err
+	}
+	if k.unsure {
+		doubts = append(doubts, Origin{Kind: StepsUnknown, Table: t.name})
 	}
 	if k.passed {
 		doubts = append(doubts, Origin{Kind: MayBeAddedAgain, Table: t.name})

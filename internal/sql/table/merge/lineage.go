@@ -23,6 +23,7 @@ type Lineage struct {
 	// behind leads from the common ancestor to the base, and ahead to the side.
 	behind, ahead *descent
 	waysOverlap   bool
+	mayRetell     bool
 	inFull        bool
 	renamed       map[string]string
 }
@@ -57,7 +58,7 @@ func (l *Lineage) load(ctx *sql.Context, store table.Store) error {
 	behind, behindErr := follow(ctx, store, toBase)
 	ahead, aheadErr := follow(ctx, store, toSide)
 	if err = cmp.Or(behindErr, aheadErr); err == nil {
-		l.behind, l.ahead, l.waysOverlap = behind, ahead, toSide.Overlaps
+		l.behind, l.ahead, l.waysOverlap, l.mayRetell = behind, ahead, toSide.Overlaps, toSide.MayRetell
 	}
 	return err
 }
@@ -244,13 +245,18 @@ func (l *Lineage) relate(ctx *sql.Context, store table.Store, base, side named) 
 		isRelated = was.id.born && is.id.born
 		k.displaced, k.passed = !isRelated, !isRelated || was.passed || is.passed
 	}
-	k.isUnknown = was.isUnknown || is.isUnknown
+	k.isUnknown = was.isUnknown || is.isUnknown || l.mayRetell && (was.id.born || is.id.born)
 	k.passed, k.unsure, k.firstRows = k.passed || k.isUnknown, was.unsure || is.unsure || k.isUnknown, is.firstRows
 	k.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.names, is.names))))
 	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
 		return k, err
 	}
 	k.pair(was, is, isRelated, l.waysOverlap)
+	for i, source := range k.sources {
+		if l.mayRetell && source >= 0 && is.columns[i].born && was.columns[source].born {
+			k.emptied = append(k.emptied, i)
+		}
+	}
 	k.fleeting = slices.Clone(is.fleeting)
 	for _, gone := range is.buried {
 		if gone.isNew() {
@@ -335,11 +341,6 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	pairBy(func(b, s *columnLife) bool {
 		return namesakes(b, s) && (bothNew(b, s) || bornAlike(b, s) && b.isNew() != s.isNew())
 	})
-	for i, source := range k.sources {
-		if source >= 0 && (is.columns[i].mayBeAnother || was.columns[source].mayBeAnother) {
-			k.emptied = append(k.emptied, i)
-		}
-	}
 	k.replaced = pairBy(namesakes)
 	for j := range was.columns {
 		b := &was.columns[j]

@@ -148,7 +148,7 @@ func (b Branches) Origins(ctx *sql.Context, store table.Store, merged chunk.Addr
 		if err = cmp.Or(err, revivalErr); err != nil {
 			return nil, err
 		}
-		if t.byThem.isUnknown {
+		if t.byThem.unsure {
 			origins = append(origins, Origin{Kind: StepsUnknown, Table: t.name})
 		}
 		origins = slices.Concat(origins, t.columnOrigins(), t.fleetingColumns(), revivals, doubts)

@@ -36,12 +36,15 @@ func (t *broughtTable) revivals(ctx *sql.Context, store table.Store, revert *Rev
 	assumed := pairColumns(is.table.Layout, t.Layout, isWhole && !is.returnsWithTags(t.Contents, leg), nil)
 	for _, theirs := range restored {
 		at, life := t.Layout.ColumnByTag(t.theirs.Layout.Columns[theirs].Tag), &was.columns[theirs]
-		if life.born {
-			continue
-		}
 		column := &t.Layout.Columns[at]
 		say := func(kind OriginKind, text string) {
 			origins = append(origins, Origin{Kind: kind, Table: t.name, Column: column.Name, Text: text})
+		}
+		if life.born { // on another line of history, so it is not known to be any that ours has dropped
+			if len(is.buriedWith(column.Tag)) > 0 {
+				say(BroughtBack, "unknown")
+			}
+			continue
 		}
 		isIt := func(c columnLife) bool { return !c.born && c.tag == life.tag }
 		switch source := slices.IndexFunc(is.columns, isIt); {
@@ -89,16 +92,6 @@ func (l *tableLife) returnsWithTags(later *table.Contents, leg Leg) bool {
 	return leg.IsRevert && table.ShareTag(l.table.Layout, later.Layout) && slices.ContainsFunc(later.Layout.Columns, isUnknown)
 }
 
-// returnsInDoubt is for a revert that tells nothing. If names and tags disagree, the tags hold only if they are the first ones.
-func (l *tableLife) returnsInDoubt(later *table.Contents, leg Leg) bool {
-	if !leg.IsRevert || leg.TellsAll || slices.ContainsFunc(leg.Origins, func(o Origin) bool { return o.Kind == Continues }) {
-		return false
-	}
-	old := l.table.Layout
-	wasRetagged := !slices.EqualFunc(l.columns, old.Columns, func(life columnLife, c layout.Column) bool { return life.tag == c.Tag })
-	return passesTag(old, later.Layout) && (wasRetagged || !l.returnsWithTags(later, leg))
-}
-
 // noteStranger takes a table that gets the name of this one. If a revert restores it with other tags, the two were created
 // under different names, as if a rename had put it there.
 func (l *tableLife) noteStranger(later *table.Contents, leg Leg) {
@@ -110,42 +103,4 @@ func (l *tableLife) noteStranger(later *table.Contents, leg Leg) {
 func (l Leg) leavesOpen(column *layout.Column) bool {
 	_, isBroughtBack := l.says(BroughtBack, column)
 	return isBroughtBack || !l.TellsAll && len(l.Origins) == 0
-}
-
-// weighFirstTags corrects a pairing by names, for a commit that tells nothing. If that has made the table just what it was
-// at first, the tags hold. A revert that has not, and whose names and tags disagree, may have undone an exchange of names.
-func (l *columnLives) weighFirstTags(sources []int, later *table.Contents, leg Leg) {
-	for i := range l.buried { // which may be back, though no message says that this is a revert
-		l.buried[i].mayBeRenamed = l.buried[i].mayBeRenamed || table.SameContents(l.first, later)
-	}
-	for i, column := range later.Layout.Columns {
-		switch at := l.withFirstTag(column.Tag); {
-		case at < 0 || at == sources[i]:
-		case table.SameContents(l.first, later):
-			if rival := slices.Index(sources, at); rival >= 0 {
-				sources[rival] = -1
-			}
-			sources[i] = at
-		case leg.IsRevert && (sources[i] >= 0 || slices.Contains(sources, at)):
-			l.unsure = true
-		}
-	}
-}
-
-func (l *columnLives) withFirstTag(tag uint64) int {
-	return slices.IndexFunc(l.columns, func(c columnLife) bool { return !c.born && c.tag == tag })
-}
-
-// withFirstTags completes the result of pairColumns for a revert that tells nothing. If it undoes a reload, a column gets its
-// first tag back.
-func (l *columnLives) withFirstTags(sources []int, later *table.Contents, leg Leg) []int {
-	for i, column := range later.Layout.Columns {
-		if sources[i] >= 0 || !leg.IsRevert || leg.TellsAll || len(leg.Origins) > 0 {
-			continue
-		}
-		if at := l.withFirstTag(column.Tag); !slices.Contains(sources, at) {
-			sources[i] = at
-		}
-	}
-	return sources
 }
