@@ -54,7 +54,8 @@ func (ts *tickets) abandon(t reflog.Ticket) {
 func (ts *tickets) fence(replaces uint64) command.Order {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	return command.Order{Fence: &command.Fence{Voter: ts.name, Run: command.Run{ID: ts.run, Void: ts.abandoned}, Replaces: replaces}}
+	run := command.Run{ID: ts.run, Void: ts.abandoned}
+	return command.Order{Fence: &command.Fence{Voter: ts.name, Run: run, Replaces: replaces, ManyRewrites: true}}
 }
 
 // nudge has the group commit a command that changes nothing.

@@ -35,7 +35,7 @@ func Vet(
 	}
 	p := &reflog.Proposal{
 		Request: sent.Request, Author: rights.Author, Database: sent.Database, Scope: sent.Scope,
-		Guards: sent.Guards, Watches: sent.Watches, Locks: sent.Locks,
+		Guards: sent.Guards, Watches: sent.Watches, CheckedAt: sent.CheckedAt, Locks: sent.Locks,
 	}
 	if slices.ContainsFunc(p.Guards, func(g reflog.Guard) bool { return g.Reaches == sent.Merged }) { // which the group checks
 		p.Merged = sent.Merged

@@ -85,6 +85,10 @@ type Proposal struct {
 	// Merged, unless it is zero, is a commit that the ref of a guard reaches. Only the voter that packs the chunks knows it.
 	Merged  chunk.Addr
 	Watches []Watch
+	// CheckedAt, unless it is zero, is the position up to which the writer has checked the moves of the Expected refs. None
+	// may have been forced since. Only that takes a ref back to a commit, so one that is as expected has made no unseen
+	// move. The primary checks this, and not Next.
+	CheckedAt Position `cbor:",omitempty"`
 	// NoTombstoneSince, if not zero, refuses a create when any ref was deleted after that position. Deleted names are
 	// not remembered, so a writer that must not revive one reads the log up to a position and names that position here.
 	NoTombstoneSince Position
@@ -117,6 +121,8 @@ var (
 type ConflictError struct {
 	Ref             Ref
 	Expected, Found State
+	// Forced says that the ref may be as expected, but may have been forced since the proposal's CheckedAt.
+	Forced bool `cbor:",omitempty"`
 }
 
 func (e *ConflictError) Error() string {

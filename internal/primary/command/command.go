@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -34,6 +35,7 @@ import (
 //	and after the last guard, with the bit withReachedAt:  reachedAt
 //	each, if its kind has the bit withAuthor, ends in:  user account
 //	and after that, with the bit withOrigin, in:  follower run(8) ticket
+//	and after that, if it has a CheckedAt or watches another database, in:  checkedAt  database... (one for each watch)
 //	order: CBOR
 //
 // Numbers are uvarints, and names and the bundle have their length in front. The leader fills in the two times, in
@@ -150,6 +152,8 @@ type Fence struct {
 	Voter    string
 	Run      Run
 	Replaces uint64
+	// ManyRewrites is set in each of this release. The first has the group tell more forced refs apart.
+	ManyRewrites bool `cbor:",omitempty"`
 }
 
 // Encode returns the command.
@@ -238,6 +242,12 @@ func (w *Write) Encode() []byte {
 	if w.Fencing.Origin != (reflog.Ticket{}) {
 		b[0] |= withOrigin
 		b = appendTicket(b, w.Fencing.Origin)
+	}
+	if w.CheckedAt != 0 || slices.ContainsFunc(w.Watches, func(watch reflog.Watch) bool { return watch.Database != "" }) {
+		b = binary.AppendUvarint(b, uint64(w.CheckedAt))
+		for _, watch := range w.Watches {
+			b = codec.AppendBytes(b, watch.Database)
+		}
 	}
 	b[0] |= withFencing
 	binary.LittleEndian.PutUint64(b[checksumAt:], checksumOf(b))
@@ -370,6 +380,12 @@ func DecodeWrite(data []byte) (*Write, error) {
 	}
 	if data[0]&withOrigin != 0 {
 		w.Fencing.Origin = readTicket()
+	}
+	if r.More() {
+		w.CheckedAt = reflog.Position(r.Uvarint())
+		for i := range w.Watches {
+			w.Watches[i].Database = string(r.Bytes())
+		}
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode a write: %w", err)

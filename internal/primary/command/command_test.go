@@ -37,6 +37,18 @@ func TestAWriteSurvivesEncoding(t *testing.T) {
 	require.Equal(t, sampleWrite(), decoded)
 }
 
+func TestWhatACheckRestsOnSurvivesEncoding(t *testing.T) {
+	for _, watches := range [][]reflog.Watch{nil, {{Name: "a"}}, {{Name: "a"}, {Database: "other", Name: "b", Digest: reflog.Digest{1, 2}}}} {
+		for _, at := range []reflog.Position{0, 77} {
+			w := sampleWrite()
+			w.Watches, w.CheckedAt = watches, at
+			decoded, err := DecodeWrite(w.Encode())
+			require.NoError(t, err)
+			require.Equal(t, w, decoded)
+		}
+	}
+}
+
 func TestAMergeInTheRaftLogOfAnEarlierBuildIsRead(t *testing.T) {
 	logged, err := hex.DecodeString("63000000000000000000000000000000001c969237051ffb950270310200000000000000030406630102000000000000" +
 		"0000000000000000036462ff020906736f7572636502016103040000000000000000000000000000000000000005000000000000000000000000" +

@@ -19,7 +19,7 @@ type Fences struct {
 	// command.Fence, since some voters may have applied the entries before that under a release without tenures.
 	Tenure  uint64  `cbor:",omitempty"`
 	Origins Origins `cbor:",omitempty"`
-	// Rewrites void the merges of what a ref has taken back.
+	// Rewrites void the writes that depend on a ref which may have gone back.
 	Rewrites Rewrites `cbor:",omitzero"`
 }
 

@@ -213,9 +213,10 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	} else {
 		entry, err = m.Next(view, w)
 	}
-	if err == nil && w.ReachedAt != 0 {
+	if err == nil {
 		err = s.Fences.Rewrites.check(w)
-	} else if err == nil { // a merge of an earlier build must get the verdict that the other voters gave it then
+	}
+	if err == nil && w.ReachedAt == 0 { // a merge of an earlier build must get the verdict that the other voters gave it then
 		if err = w.CheckReach(ctx, view, m.format, view); m.mayLack && m.isLost(err) {
 			err = nil
 		}
@@ -325,6 +326,9 @@ func (m *Machine) planOrder(s *step, data []byte) error {
 		s.Fences.Origins, s.groupChanged = s.Fences.Origins.after(*o.FenceOrigin)
 	case o.Fence != nil:
 		s.Fences, s.groupChanged, s.outcome.Err = s.Fences.after(*o.Fence, s.checkpoint.Applied.Index)
+		if o.Fence.ManyRewrites && !s.Fences.Rewrites.Many && s.outcome.Err == nil {
+			s.Fences.Rewrites, s.groupChanged = withRoomForMany(m.store.Head().Position), true
+		}
 	case o.Reserve != nil:
 		s.reserve(*o.Reserve)
 	case o.DropCounter != nil:

@@ -10,7 +10,7 @@ import (
 // Version covers all that nodes say to each other: services, messages, entries and the commands of the Raft log. Nodes
 // talk only if theirs are equal, so no code allows for a peer that knows less or more. Raise it in each release that
 // changes any of those, unless the node that lacks the change may ignore it. Stored data has versions of its own.
-const Version = 5
+const Version = 6
 
 const upgradeAdvice = "upgrade the older node, by the steps in the changelog"
 

@@ -134,7 +134,7 @@ func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot b
 	if access != "" {
 		s.traits.readOnly = access == sqlparser.TxReadOnly
 	}
-	s.tx.explicit, s.tx.unread, s.current.commit = true, !snapshot, false
+	s.tx.explicit, s.tx.unread, s.tx.unqueried, s.current.commit = true, !snapshot, !snapshot, false
 	return nil
 }
 

@@ -52,11 +52,23 @@ func (s *Session) followsCommits() bool {
 
 // noteRead follows a statement after which the transaction goes on.
 func (s *Session) noteRead() {
-	if tx := s.tx; tx.unread && !s.current.previews && fixesPosition(s.current.meant.AST) {
-		tx.unread, tx.behind = false, false
-	} else if !tx.Started() {
-		tx.behind = false
+	tx, ast := s.tx, s.current.meant.AST
+	if tx.unqueried && !s.current.previews && fixesPosition(ast) {
+		if tx.unread = false; s.current.queries() {
+			tx.noteQuery()
+		}
 	}
+	tx.behind = tx.behind && tx.Started()
+}
+
+func (t *transaction) noteQuery() { t.unqueried, t.behind = false, false }
+
+// queries leaves out the statements that read only to write or to go elsewhere. A stored procedure notes its own queries.
+func (st *statementState) queries() bool {
+	if st.meant.AST == nil { // the fast path also deals with variables
+		return st.namesTable || st.showsPosition
+	}
+	return !st.isCall() && !writesTables(st.meant.AST)
 }
 
 // usesPosition picks the statements that are held to the transaction's level, minimum position and table locks.

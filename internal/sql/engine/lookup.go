@@ -146,6 +146,7 @@ func (l *lookups) GoesOn() error {
 func (l *lookups) LastWrite() int64 { return int64(l.s.lastWrite) }
 
 func (l *lookups) Position(ctx *sql.Context) (uint64, error) {
+	l.s.current.showsPosition = true
 	at, err := position(l.s, ctx, nil)
 	if err != nil {
 		return 0, err
@@ -158,6 +159,7 @@ func (l *lookups) HashOf(ctx *sql.Context, revision string) (string, error) {
 	if _, err := l.s.tx.View(ctx); err != nil {
 		return "", err
 	}
+	l.s.current.showsPosition = true
 	hash, err := hashOf(l.s, ctx, []string{revision})
 	if err != nil {
 		return "", fastpath.ErrDeclined

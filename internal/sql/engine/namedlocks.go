@@ -134,7 +134,7 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 	l.callsOn(name).taken++
 	l.watchUser(s.client)
-	l.takenAt, s.tx.behind = max(l.takenAt, at), s.tx.unread
+	l.takenAt, s.tx.behind = max(l.takenAt, at), s.tx.unqueried
 	return int8(1), nil
 }
 

@@ -45,6 +45,9 @@ func (h storedHost) Gathers()                          { h.s.current.share.Gathe
 func (storedHost) Condition(err error) *mysql.SQLError { return MySQLError(err) }
 
 func (h storedHost) Query(ctx *sql.Context, statement sqlparser.Statement) (sql.Schema, sql.RowIter, error) {
+	if fixesPosition(statement) {
+		h.s.tx.noteQuery()
+	}
 	return executor{h.s}.query(ctx, Statement{AST: statement}, nil)
 }
 

@@ -122,8 +122,11 @@ func tablesRead(ctx *sql.Context, node sql.Node) (tables []sql.TableNode) {
 	return tables
 }
 
+// HoldLocks implements vcs.Owner.
+func (r rules) HoldLocks(ctx context.Context) error { return admission{r.s}.holdLocks(ctx) }
+
 // holdLocks checks that nobody else has changed a locked table, and has the transaction's commit check that again.
-func (s admission) holdLocks(ctx *sql.Context) error {
+func (s admission) holdLocks(ctx context.Context) error {
 	if s.locks == nil {
 		return nil
 	}

@@ -29,10 +29,10 @@ type transaction struct {
 	explicit bool
 	// usedTables marks one that has read or written a table. Unless it is explicit, no other uses up a SET TRANSACTION.
 	usedTables bool
-	// unread lasts until the first read of data, which is when MySQL would fix the position.
-	// behind makes the next statement take a new one.
-	unread, behind bool
-	savepoints     []savepoint
+	// unread lasts until the first statement that may depend on the data, and unqueried until the first query of it, which
+	// is when MySQL would fix the position. behind makes the next statement take a new one.
+	unread, unqueried, behind bool
+	savepoints                []savepoint
 	// joined is zero unless the position is that of a read lock, and then says when that was current.
 	joined time.Time
 	// sharesLocks marks one that reads the locked tables as its program's read locks have them.
@@ -65,7 +65,7 @@ func (t *transaction) open() bool { return t.active() || len(t.savepoints) > 0 }
 
 func (s *Session) begin() {
 	deadline := time.Now().Add(s.engine.config.MaxTransactionAge)
-	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), deadline: deadline, unread: true}
+	s.tx = &transaction{Tx: s.engine.repo.Begin(rules{s}), deadline: deadline, unread: true, unqueried: true}
 }
 
 // rules is what a session demands of its transactions.

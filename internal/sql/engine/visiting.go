@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -32,6 +34,10 @@ func (r rules) writesFromHere() (now, later bool) {
 		if opensTransaction = true; ast.TransactionCharacteristic != "" {
 			readOnly = ast.TransactionCharacteristic == sqlparser.TxReadOnly
 		}
+	case *sqlparser.Set: // which may read before it has turned autocommit off, or read-only
+		if !s.current.incidental && slices.ContainsFunc(ast.Exprs, isOfSystemVariable) {
+			opensTransaction, readOnly = true, false
+		}
 	case *sqlparser.LockTables:
 		opensTransaction = true
 	case *sqlparser.Load, *sqlparser.DBDDL:
@@ -44,3 +50,5 @@ func (r rules) writesFromHere() (now, later bool) {
 	}
 	return writes, opensTransaction
 }
+
+func isOfSystemVariable(set *sqlparser.SetVarExpr) bool { return set.Scope != sqlparser.SetScope_User }

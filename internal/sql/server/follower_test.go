@@ -42,6 +42,11 @@ func TestAtAFollower(t *testing.T) {
 		TestAChangeThatWasUndoneStillClashes,
 		TestATransactionClashesWithAChangeOfWhatItsWritesMean,
 		TestSummariesHideNoLock,
+		TestAWriteExpectsWhatItReadOfAnotherDatabase,
+		TestAChangeAndItsResetBetweenTheCheckAndTheEntryClash,
+		TestAChangeAndItsResetClashAfterTheyArePruned,
+		TestNoProcedureCommitsPastAChangeOfALockedTable,
+		TestATransactionCommitsAcrossAPromotion,
 
 		TestNoValueIsGivenTwice,
 		TestALostCounterRepeatsNoValueThatNoBranchHas,

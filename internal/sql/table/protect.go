@@ -127,9 +127,9 @@ func (r *Root) ProtectUndoable() {
 	p.undoable = rangeSet{}
 }
 
-// StandInFor has locks and SERIALIZABLE put what is read of this Root into the footprint of another, which began with
+// StandInFor has locks and SERIALIZABLE put what is read of this Root into the footprint of others, which began with
 // the same tables.
-func (r *Root) StandInFor(branch *Root) { r.standsInFor = branch }
+func (r *Root) StandInFor(branches ...*Root) { r.standsInFor = branches }
 
 // LockTable puts every row that a table has or may get into the footprint. The name must be spelled as it is stored.
 func (r *Root) LockTable(name string) {
@@ -146,7 +146,11 @@ func (r *Root) ReadMode() ReadMode {
 	asked := r.Store.ReadMode
 	switch {
 	case r.standsInFor != nil:
-		return r.standsInFor.ReadMode()
+		var strictest ReadMode
+		for _, branch := range r.standsInFor {
+			strictest = max(strictest, branch.ReadMode())
+		}
+		return strictest
 	case r.Protection.locked:
 		return LockingReads
 	case asked != nil && *asked != SnapshotReads:
@@ -159,9 +163,11 @@ func (r *Root) ReadMode() ReadMode {
 
 // protectRead notes the spans of a read that is about to start, whether or not it will reach their ends.
 func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, spans []Span) {
-	if branch := r.standsInFor; branch != nil {
-		if branch.ReadMode() >= SerializableReads {
-			branch.protectRead(table, l, index, spans)
+	if r.standsInFor != nil {
+		for _, branch := range r.standsInFor {
+			if branch.ReadMode() >= SerializableReads {
+				branch.protectRead(table, l, index, spans)
+			}
 		}
 		return
 	}

@@ -60,8 +60,8 @@ type Root struct {
 	Protection protection
 	// writtenBefore is the WrittenBytes of the Root that this one succeeds.
 	writtenBefore int64
-	// standsInFor, unless it is nil, has the footprint that takes this Root's reads.
-	standsInFor *Root
+	// standsInFor, unless it is nil, has the footprints that take this Root's reads.
+	standsInFor []*Root
 	// lastStored is the stored table that was last asked for, as a statement does many times. A prefetch asks on
 	// several goroutines.
 	lastStored atomic.Pointer[storedTable]

@@ -81,6 +81,7 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	next.names = c.names
 	next.Root.Succeed(c.Root)
 	t.repo.rivals.guard(t, c)
+	defer func() { next.unseenAfter = c.rivals.unseenAfter() }()
 	if !c.Root.Dirty() {
 		return next, t.repo.rivals.checkFootprint(ctx, t.view, c, next.Commit.Root)
 	}

@@ -14,11 +14,11 @@ const (
 
 // catchUp does the slow work before the turn, while others write. Each round replays what they did during the one
 // before, and sends its new chunks ahead. ownBytes is what the draft wrote by itself.
-func (t lander) catchUp(ctx *sql.Context, d *draft, ownBytes int64) error {
+func (t lander) catchUp(ctx *sql.Context, c *Checkout, d *draft, ownBytes int64) error {
 	chase := pursuit{allowance: max(ownBytes, maxQueuedBytes)}
 	for range maxRounds {
 		began, before := time.Now(), d.stage.size()
-		p, err := t.propose(ctx, d, 0)
+		p, err := t.propose(ctx, c, d, 0)
 		if err != nil || !chase.goesOnAfter(d.stage.size()-before) {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // change builds one proposal from one view. Every ref that it reads to decide goes into the proposal as an
@@ -42,6 +41,9 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		if err != nil {
 			return err
 		}
+		if err := t.owner.HoldLocks(ctx); err != nil {
+			return err
+		}
 		c := &change{Tx: t, proposal: reflog.Proposal{Database: name}}
 		if err := decide(c); errors.Is(err, errReadAgain) {
 			for _, u := range c.proposal.Updates {
@@ -67,8 +69,8 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it",
 				twin.Twin, ErrExists, twin.Name)
 		}
-		conflict, moved := errors.AsType[*reflog.ConflictError](err)
-		if !moved || errors.Is(err, repo.ErrUnknownOutcome) {
+		conflict, moved := conflictIn(err)
+		if !moved {
 			return err
 		}
 		t.forget()
@@ -89,6 +91,9 @@ func (c *change) send(ctx context.Context) error {
 	err := c.awaitTurns(ctx)
 	if err == nil && c.beforeSubmit != nil {
 		err = c.beforeSubmit()
+	}
+	if on := c.reliance(nil); err == nil && len(on.refs) > 0 {
+		err = on.bind(&c.proposal, c.view)
 	}
 	if err == nil {
 		_, err = c.submit(ctx, &c.proposal)

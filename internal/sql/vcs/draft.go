@@ -96,11 +96,12 @@ func checkIncarnation(ref reflog.Ref, read, found reflog.State) error {
 	return nil
 }
 
-func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
+// proposal is for a draft that has been checked up to a view, and from there through any commits that lead to from.
+func (d *draft) proposal(checked repo.View, from reflog.State, to chunk.Addr) *reflog.Proposal {
 	p := &reflog.Proposal{
 		Request: d.Request, Author: d.Author, Database: d.Ref.Database,
 		Updates: []reflog.Update{{Name: d.Ref.Name, Expect: from, Target: to}},
-		Locks:   uint64(d.Locks), Fencing: d.Fencing,
+		Locks:   uint64(d.Locks), Fencing: d.Fencing, CheckedAt: earliest(d.Rivals.unseenAfter(), checked.Head().Position),
 	}
 	if d.Merge != nil {
 		d.Merge.Source.guard(p, d.Merge.Theirs)

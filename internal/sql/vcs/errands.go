@@ -136,7 +136,7 @@ func (t visitor) land(ctx *sql.Context, c *Checkout, d draft, travels bool) (lan
 		if !d.mayOutlast(err) {
 			return landed, err
 		}
-		if _, err := lander(t).propose(ctx, &d, t.refusedAt); err != nil { // most of the work is done before the turn
+		if _, err := lander(t).propose(ctx, c, &d, t.refusedAt); err != nil { // most of the work is done before the turn
 			return landing{}, err
 		}
 	}

@@ -144,10 +144,7 @@ func (t guestTx) hold(ctx context.Context, refs []reflog.Ref) (response, error) 
 		t.releaseTurns()
 		return response{}, err
 	}
-	position := t.Position()
-	for _, turn := range t.turns {
-		position = max(position, turn.position)
-	}
+	position := max(t.Position(), t.heldAt())
 	return response{HeldAt: &position}, nil
 }
 

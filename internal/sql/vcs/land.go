@@ -2,7 +2,6 @@ package vcs
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -55,13 +54,8 @@ func (t lander) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 		queued = t.stage.size() <= maxQueuedBytes // a bigger one is slow enough to lose again
 	}
 	if len(t.turns) == 0 {
-		if err := t.catchUp(ctx, &d, ownBytes); err != nil {
+		if err := t.catchUp(ctx, c, &d, ownBytes); err != nil {
 			return landing{}, err
-		}
-		if d.Rivals != nil { // so that the turn has only the latest moves of the other branches to check
-			if _, err := t.checkOthers(ctx, c); err != nil {
-				return landing{}, err
-			}
 		}
 	}
 	return t.landAlone(ctx, c, &d)
@@ -102,30 +96,21 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 }
 
 // landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded, so after
-// one it also holds the turns of all the branches that it depends on. It holds those of other databases from the start,
-// as its entry cannot expect anything of them.
+// one it also holds the turns of all the branches that it depends on.
 func (t lander) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
-	foreign := slices.DeleteFunc(t.protected(), func(other *Checkout) bool { return other.Database == c.Database })
-	for others := refsOf(foreign); ; others = t.dependencies() {
+	for others := []reflog.Ref(nil); ; others = t.dependencies() {
 		position, err := t.holdTurn(ctx, d.Ref, others...)
 		if err != nil {
 			return landing{}, err
 		}
-		p, err := t.propose(ctx, d, position)
+		p, err := t.propose(ctx, c, d, max(position, t.refusedAt))
 		if err != nil {
-			return landing{}, err
-		}
-		own := p.Updates[0]
-		expectations, err := t.checkOthers(ctx, c)
-		if err != nil {
-			return landing{}, err
-		}
-		p.Updates = append(expectations, p.Updates...)
-		if p.Watches, err = t.checkWatches(ctx, p.Database); err != nil {
 			return landing{}, err
 		}
 		position, err = submitStaged(ctx, t.Tx, p)
-		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
+		err = verdictOn(p, d.Position, err)
+		if _, moved := conflictIn(err); !moved {
+			own := p.Updates[0]
 			return landing{Before: own.Expect.Target, Head: own.Target, Position: position}, err
 		}
 	}
@@ -149,13 +134,16 @@ func (t lander) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position)
 	return view, head, d.Merge.followSource(ctx, t.repo, view, d.chunks)
 }
 
-// propose replays a draft on its appliedHead, and writes its commit.
-func (t lander) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
+// propose checks the transaction up to the draft's appliedHead, replays the draft on that, and writes its commit.
+func (t lander) propose(ctx *sql.Context, c *Checkout, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
 	view, head, err := t.appliedHead(ctx, d, atLeast)
 	if err != nil {
 		return nil, err
 	}
 	if err := t.repo.rivals.check(ctx, view, d); err != nil {
+		return nil, err
+	}
+	if err := t.checkOthers(ctx, view, c, d.Repeatable); err != nil {
 		return nil, err
 	}
 	var made *commit.Commit
@@ -168,9 +156,9 @@ func (t lander) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*r
 		return nil, err
 	}
 	t.repo.rivals.note(d, move{head.Addr, made.Addr})
-	p := d.proposal(head.state, made.Addr)
+	p := d.proposal(view, head.state, made.Addr)
 	p.Updates[0].Force = d.amend
-	return p, nil
+	return p, t.reliance(c).bind(p, view)
 }
 
 // commitInPlaceOf writes the commit of a draft that amends head.

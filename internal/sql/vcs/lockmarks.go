@@ -15,7 +15,7 @@ func (d *draft) meetLocks(view repo.View) {
 		return
 	}
 	lockedOthers := func(s summary) bool { return !d.Exposure.Meets(s.locks) }
-	for doubted := range d.summaries.inDoubt(d.Ref, stretch{d.ExposedAfter, view.Head().Position}, lockedOthers) {
+	for doubted := range d.summaries.inDoubtUpTo(view.Head(), d.Ref, d.ExposedAfter, lockedOthers) {
 		if d.mayMeetLocksIn(view, doubted) {
 			d.protectExposed()
 			return

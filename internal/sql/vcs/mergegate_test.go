@@ -27,6 +27,7 @@ func (*admin) Tenure() uint64                  { return 0 }
 func (*admin) Visit() repo.Visit               { return nil }
 func (*admin) Program() (none repo.Program)    { return none }
 func (*admin) Wrote(reflog.Position)           {}
+func (*admin) HoldLocks(context.Context) error { return nil }
 func (a *admin) OwnWrites() *OwnWrites         { return &a.own }
 
 // gateRig has three branches that have each gone their own way. A merge of side into topic is on its way to the log.

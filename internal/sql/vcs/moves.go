@@ -46,9 +46,18 @@ type generation struct {
 	count int
 }
 
-// readMoves visits the moves in a stretch, which ends within the view. Refs that are made or deleted do not move.
-// If the log lacks some, it visits the others, and returns errLogGap.
-func readMoves(view repo.View, s stretch, visit func(reflog.Ref, loggedMove)) (gap error) {
+// readMoves is readChanges for moves. Refs that are made or deleted do not move.
+func readMoves(view repo.View, s stretch, visit func(reflog.Ref, loggedMove)) error {
+	return readChanges(view, s, func(event reflog.Event, c reflog.Change) {
+		if c.Kind != reflog.Create && c.Kind != reflog.Delete {
+			visit(c.Ref, loggedMove{move{c.Old, c.New}, event.Position, table.LockMark(event.Locks)})
+		}
+	})
+}
+
+// readChanges visits those in a stretch, which ends within the view. If the log lacks some, it visits the others, and
+// returns errLogGap.
+func readChanges(view repo.View, s stretch, visit func(reflog.Event, reflog.Change)) (gap error) {
 	if oldest := view.OldestEvent(); s.after < min(oldest, s.until) {
 		s.after, gap = oldest, errLogGap
 	}
@@ -64,9 +73,7 @@ func readMoves(view repo.View, s stretch, visit func(reflog.Ref, loggedMove)) (g
 			gap, event.Changes = errLogGap, nil
 		}
 		for _, c := range event.Changes {
-			if c.Kind != reflog.Create && c.Kind != reflog.Delete {
-				visit(c.Ref, loggedMove{move{c.Old, c.New}, event.Position, table.LockMark(event.Locks)})
-			}
+			visit(event, c)
 		}
 		if event.Position >= s.until {
 			break

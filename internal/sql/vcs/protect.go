@@ -1,13 +1,11 @@
 package vcs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -17,7 +15,7 @@ import (
 // Nothing here waits for a lock. A transaction gathers a table.Footprint for each branch, and its commit fails if
 // another has changed what lies in one.
 
-// errTwoDatabases refuses locks, and serializable transactions, that span databases: no entry could make them safe.
+// errTwoDatabases refuses locks, and serializable transactions, that span databases.
 func errTwoDatabases(written, read string) error {
 	return hook.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
 		written, read)
@@ -37,24 +35,34 @@ func (t *Tx) ProtectReads(mode table.ReadMode) (stop func()) {
 // OpenAsOf returns a read-only Checkout of a revision, without the transaction's edits. If that is the head of a
 // branch, locks and SERIALIZABLE protect what is read of it, also when it is then opened by its hash.
 func (t *Tx) OpenAsOf(ctx context.Context, revision Revision) (*Checkout, error) {
-	if revision.Branch != "" && (t.readMode >= table.SerializableReads || t.HoldsLocks()) {
-		branch, err := t.Open(ctx, Name{Database: revision.Database, Revision: revision.Source.Name})
-		if err != nil {
-			return nil, err
-		}
-		branch.readAsOf = true
-	}
 	c, err := t.OpenCommit(ctx, revision.Database, revision.Commit)
-	return t.standingIn(c), cmp.Or(err, t.watchFixed(revision))
+	if err != nil {
+		return nil, err
+	}
+	if revision.Branch == "" || t.readMode < table.SerializableReads && !t.HoldsLocks() {
+		return t.standingIn(c), t.watchFixed(revision)
+	}
+	branch, err := t.Open(ctx, Name{Database: revision.Database, Revision: revision.Source.Name})
+	if err != nil {
+		return nil, err
+	}
+	branch.readAsOf = true
+	c.Root.StandInFor(branch.Root)
+	return c, nil
 }
 
-// standingIn makes a bare commit, which may be nil, stand in for the branch that was read AS OF it.
+// standingIn makes a bare commit stand in for each branch that was read AS OF it, since a hash cannot tell them apart.
 func (t *Tx) standingIn(c *Checkout) *Checkout {
+	if c.Branch != "" {
+		return c
+	}
+	var branches []*table.Root
 	for _, branch := range t.checkouts {
-		if c != nil && c.Branch == "" && branch.readAsOf && branch.Commit.Addr == c.Commit.Addr {
-			c.Root.StandInFor(branch.Root)
+		if branch.readAsOf && branch.Commit.Addr == c.Commit.Addr {
+			branches = append(branches, branch.Root)
 		}
 	}
+	c.Root.StandInFor(branches...)
 	return c
 }
 
@@ -84,8 +92,16 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 	if !t.HoldsLocks() {
 		return nil
 	}
-	_, err := t.checkBranches(ctx, t.protected())
-	return err
+	branches := t.protected()
+	if len(branches) == 0 {
+		return nil
+	}
+	view, err := t.repo.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	return t.checkBranches(ctx, view, branches)
 }
 
 // dependencies lists the branches whose writers could make the commit fail.
@@ -100,51 +116,37 @@ func refsOf(branches []*Checkout) (refs []reflog.Ref) {
 	return refs
 }
 
-// checkOthers checks the footprints on the branches that are not written. It returns updates that make the commit fail
-// if one of those branches in its own database moves first.
-func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]reflog.Update, error) {
+// checkOthers checks all that the transaction depends on besides the rows of the written branch, up to a view.
+func (t *Tx) checkOthers(ctx *sql.Context, view repo.View, written *Checkout, repeatable bool) error {
 	others := t.othersProtected(written)
 	for _, c := range others {
 		if c.Database != written.Database && (c.Root.Guards() || t.readMode >= table.SerializableReads) {
-			return nil, errTwoDatabases(written.Database, c.Database)
+			return errTwoDatabases(written.Database, c.Database)
 		}
 	}
-	heads, err := t.checkBranches(ctx, others)
-	var expectations []reflog.Update
-	for _, head := range heads {
-		if head.Database == written.Database {
-			expectations = append(expectations, reflog.Update{Name: head.Name, Expect: head.State, Target: head.Target})
-		}
+	if err := t.checkBranches(ctx, view, others); err != nil {
+		return err
 	}
-	return expectations, err
+	return t.checkWatches(view, written.Database, repeatable)
 }
 
-// checkBranches checks footprints against the latest heads, and returns those.
-func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (heads []reflog.LiveRef, _ error) {
-	if len(branches) == 0 {
-		return nil, nil
-	}
-	view, err := t.repo.node.Read(ctx, repo.Need{Latest: true})
-	if err != nil {
-		return nil, err
-	}
-	defer view.Release()
+// checkBranches checks their footprints up to a view.
+func (t *Tx) checkBranches(ctx *sql.Context, view repo.View, branches []*Checkout) error {
 	for _, c := range branches {
 		state, err := view.Ref(c.Source.Ref)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if state.Incarnation != c.Source.Incarnation {
-			return nil, &table.ClashError{Clashes: []string{"branch " + c.Branch + " was deleted since it was read"}}
+			return &table.ClashError{Clashes: []string{"branch " + c.Branch + " was deleted since it was read"}}
 		}
-		head, err := commit.Load(ctx, view, state.Target)
+		head, err := t.repo.head(ctx, view, state.Target)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if err := t.repo.rivals.checkFootprint(ctx, view, c, head.Root); err != nil {
-			return nil, err
+			return err
 		}
-		heads = append(heads, reflog.LiveRef{Ref: c.Source.Ref, State: state})
 	}
-	return heads, nil
+	return nil
 }

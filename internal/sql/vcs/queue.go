@@ -22,8 +22,8 @@ import (
 
 // The writers of a branch take turns, first come first served. In its turn a small transaction replays its edits on the
 // commit of the one before, which need not have landed, so the turn is never held through a round of the group. While
-// several voters write the branch, all use the leader's queue. Queues are only for speed and fairness: the log's
-// compare-and-swap is what keeps a branch right.
+// several voters write the branch, all use the leader's queue. Queues are only for speed and fairness: see
+// expect.go.
 
 const (
 	// maxQueuedTries is how often a transaction may lose to writers outside its queue before it holds the turn.
@@ -62,7 +62,10 @@ type queuedCommit struct {
 	before chunk.Addr
 	state  reflog.State
 	link   repo.Link
-	locks  table.LockMark
+	// proposal is the link's, which was checked up to a position.
+	proposal    *reflog.Proposal
+	checkedUpTo reflog.Position
+	locks       table.LockMark
 	// broken is shared by the commits that build on each other, and is set when one of them fails.
 	broken *atomic.Bool
 	// position may be read once ended is closed.
@@ -199,7 +202,8 @@ func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landing, error) {
 		return landing{Before: made.before, Head: made.Addr, Position: made.position}, nil
 	}
 	first := !made.broken.Swap(true)
-	_, moved := errors.AsType[*reflog.ConflictError](err)
+	err = verdictOn(made.proposal, made.checkedUpTo, err)
+	_, moved := conflictIn(err)
 	if errors.Is(err, repo.ErrUnknownOutcome) || !moved && (earlier == nil || !chunk.IsMissing(err)) {
 		return landing{}, err
 	}
@@ -271,7 +275,8 @@ func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error
 		return nil, err
 	}
 	made.before, made.state = head.Addr, reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
-	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
+	made.proposal, made.checkedUpTo = d.proposal(view, head.state, made.Addr), view.Head().Position
+	made.link = r.sequencer.Chain(made.proposal, d.stage.Stage, link)
 	made.locks, q.recent = d.Locks, append(q.recent, made)
 	r.rivals.note(&d, move{made.before, made.Addr})
 	q.last.Store(made)

@@ -27,8 +27,19 @@ import (
 type rivalCheck struct {
 	// Read is the position at which the branch was read. The moves up to Passed hold no clash.
 	Read, Passed reflog.Position
+	// UnseenAfter, unless it is zero, is a position after which the log lacked moves, so that only the branch's commits
+	// were checked. That is enough only if the branch has not been forced since.
+	UnseenAfter reflog.Position `cbor:",omitempty"`
 	// ahead are further moves without a clash, which were under way.
 	ahead []move
+}
+
+// unseenAfter takes a nil c for one that has seen all.
+func (c *rivalCheck) unseenAfter() reflog.Position {
+	if c == nil {
+		return 0
+	}
+	return c.UnseenAfter
 }
 
 // restart is for a footprint that has grown. c may be nil.
@@ -46,11 +57,12 @@ type rivals struct {
 	summaries summaries
 }
 
-// guard begins the check of a checkout, if it has anything at stake. A node that lands nothing may lack the log.
+// guard begins the check of a checkout, if it has anything at stake.
 func (r *rivals) guard(t *Tx, c *Checkout) {
-	if (t.stage != nil || r.repo.takesWrites()) && c.Branch != "" && (c.Root.Dirty() || len(c.Root.Footprint()) > 0) {
+	mayClash := t.stage != nil || r.repo.takesWrites() || t.HoldsLocks()
+	if mayClash && c.Branch != "" && (c.Root.Dirty() || len(c.Root.Footprint()) > 0) {
 		position := c.view.Head().Position
-		c.rivals = &rivalCheck{Read: position, Passed: position}
+		c.rivals = &rivalCheck{Read: position, Passed: position, UnseenAfter: c.unseenAfter}
 	}
 }
 
@@ -129,16 +141,20 @@ func (r *rivals) check(ctx *sql.Context, view repo.View, d *draft) error {
 	if err = cmp.Or(err, checkIncarnation(d.Ref, d.Read, found)); err != nil {
 		return err
 	}
+	if view.Head().CheckKept(c.Passed) != nil {
+		return d.changedSince(&table.ClashError{Clashes: []string{"a promotion has undone what it read"}})
+	}
 	isUnrelated := func(s summary) bool {
 		return r.listOwnKeys(ctx, d) == nil && !s.mayLieIn(d.Footprint) && !s.keys.MayMeet(d.Touched)
 	}
 	gap := false
-	for doubted := range r.summaries.inDoubt(d.Ref, stretch{c.Passed, view.Head().Position}, isUnrelated) {
+	for doubted := range r.summaries.inDoubtUpTo(view.Head(), d.Ref, c.Passed, isUnrelated) {
 		if gap, err = r.checkStretch(ctx, view, d, doubted, gap); err != nil {
 			return err
 		}
 	}
 	if gap {
+		c.UnseenAfter = earliest(c.UnseenAfter, c.Passed)
 		if err := r.checkCommits(ctx, d, found.Target); err != nil {
 			return err
 		}
@@ -172,7 +188,7 @@ func (r *rivals) checkStretch(ctx *sql.Context, view repo.View, d *draft, s stre
 }
 
 // checkCommits stands in for a log with a gap. It misses only commits that a reset has taken off the branch, with all
-// that they did.
+// that they did: see UnseenAfter.
 func (r *rivals) checkCommits(ctx *sql.Context, d *draft, head chunk.Addr) error {
 	first, firstErr := r.repo.head(ctx, d.chunks, d.Read.Target)
 	last, lastErr := r.repo.head(ctx, d.chunks, head)

@@ -108,6 +108,49 @@ func (ss *summaries) follow(ref reflog.Ref, position reflog.Position) bool {
 // stretch has the positions after one, up to another.
 type stretch struct{ after, until reflog.Position }
 
+// inDoubtUpTo is inDoubt for all positions after one. What lies near the hole of a promotion is in doubt.
+func (ss *summaries) inDoubtUpTo(
+	head reflog.Head, ref reflog.Ref, after reflog.Position, rulesOut func(summary) bool,
+) iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		done := after
+		for _, part := range (stretch{after, head.Position}).clearOf(head.Holes()) {
+			if done < part.after && !yield(stretch{done, part.after}) {
+				return
+			}
+			for doubted := range ss.inDoubt(ref, part, rulesOut) {
+				if !yield(doubted) {
+					return
+				}
+			}
+			done = part.until
+		}
+		if done < head.Position {
+			yield(stretch{done, head.Position})
+		}
+	}
+}
+
+// windowsOver gives the shortest windows that have a part of a hole.
+func windowsOver(hole reflog.Hole) stretch {
+	return stretch{windowAfter(reflog.Ref{}, 0, hole.After).start, windowAfter(reflog.Ref{}, 0, hole.Next).end()}
+}
+
+// clearOf lists the parts of a stretch that are left without the windowsOver some holes. Only those may be walked by windows.
+func (s stretch) clearOf(holes reflog.Holes) (parts []stretch) {
+	for _, hole := range holes {
+		over := windowsOver(hole)
+		if until := min(over.after, s.until); s.after < until {
+			parts = append(parts, stretch{s.after, until})
+		}
+		s.after = max(s.after, over.until)
+	}
+	if s.after < s.until {
+		parts = append(parts, s)
+	}
+	return parts
+}
+
 // inDoubt yields the parts of a stretch, in order, for which no summary rulesOut the moves of a ref. ss may be nil.
 func (ss *summaries) inDoubt(ref reflog.Ref, whole stretch, rulesOut func(summary) bool) iter.Seq[stretch] {
 	return func(yield func(stretch) bool) {

@@ -79,3 +79,19 @@ func TestSummariesLeaveEveryRelatedMoveInDoubt(t *testing.T) {
 		require.True(t, doubted[0].after >= whole.after && doubted[len(doubted)-1].until <= whole.until)
 	}
 }
+
+func TestTheHoleOfAPromotionIsOneStepOfACheck(t *testing.T) {
+	const next = 1_000_000_000_000_050
+	var head reflog.Head
+	head.Position, head.Epoch = next+1000, reflog.Epoch{Number: next, After: 200, Start: next}
+	require.Equal(t, reflog.Holes{{After: 200, Next: next}}, head.Holes())
+	for _, after := range []reflog.Position{0, 192, 200, next, next + 500} {
+		done := after
+		for doubted := range new(summaries).inDoubtUpTo(head, reflog.Ref{}, after, nil) {
+			require.Equal(t, done, doubted.after)
+			require.NoError(t, head.CheckKept(doubted.after))
+			done = doubted.until
+		}
+		require.Equal(t, head.Position, done)
+	}
+}

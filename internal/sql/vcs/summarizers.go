@@ -31,6 +31,8 @@ type summarizers struct {
 	// stopReader is nil while none is active. The reader has told them of the moves up to read, which ends a window.
 	stopReader func()
 	read       reflog.Position
+	// holes has those before read.
+	holes reflog.Holes
 	// readers counts those that were stopped, so that one which has yet to end tells nothing.
 	readers int
 }
@@ -161,6 +163,7 @@ func (ss *summarizers) leave(s *subscription) {
 func (ss *summarizers) readLog(ctx context.Context, progress repo.Progress, from reflog.Position, reader int) {
 	for w := windowAfter(reflog.Ref{}, 0, from); progress.Await(ctx, w.end()) == nil && ctx.Err() == nil; w.start = w.end() {
 		var moved []reflog.Ref
+		var holes reflog.Holes
 		whole := stretch{w.start, w.end()}
 		err := parallel.Contain(slog.Default(), func() error {
 			view, err := progress.Applied(ctx, w.end())
@@ -168,9 +171,18 @@ func (ss *summarizers) readLog(ctx context.Context, progress repo.Progress, from
 				return err
 			}
 			defer view.Release()
+			holes = view.Head().Holes()
 			return readMoves(view, whole, func(ref reflog.Ref, _ loggedMove) { moved = append(moved, ref) })
 		})
+		for _, hole := range holes {
+			if over := windowsOver(hole); over.after < w.end() && w.end() < over.until {
+				w.start = over.until - w.length()
+			}
+		}
 		ss.mu.Lock()
+		if len(holes) > len(ss.holes) {
+			ss.holes = holes
+		}
 		if err != nil {
 			moved = slices.Collect(maps.Keys(ss.active))
 		}
@@ -199,12 +211,16 @@ func (s *summarizer) tell(moved stretch) {
 func (s *summarizer) run(ctx context.Context, ss *summarizers, r *rivals, after reflog.Position) {
 	for done := windowAfter(s.ref, 0, after).start; parallel.Await(ctx, s.moved) == nil; {
 		ss.mu.Lock()
-		due := s.due
+		due, holes := s.due, ss.holes
 		s.due = stretch{}
 		ss.mu.Unlock()
 		if due.until > done {
-			r.summaries.addStill(s.ref, stretch{done, due.after})
-			s.summarizeWindows(ctx, r, stretch{max(after, done, due.after), due.until})
+			for _, still := range (stretch{done, due.after}).clearOf(holes) {
+				r.summaries.addStill(s.ref, still)
+			}
+			for _, moved := range (stretch{max(after, done, due.after), due.until}).clearOf(holes) {
+				s.summarizeWindows(ctx, r, moved)
+			}
 			done = due.until
 		}
 	}

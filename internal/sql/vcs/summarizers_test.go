@@ -157,3 +157,34 @@ func BenchmarkCommitBesideIdleTransactions(b *testing.B) {
 		})
 	}
 }
+
+func TestSummariesGoOnAfterAPromotion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := repotest.New(serial.Format{})
+		r := &gateRig{T: t, Repo: New(node, 1<<20, 1<<20, t.TempDir())}
+		r.must(func(ctx *sql.Context, tx *Tx) error {
+			return tx.CreateDatabase(ctx, "db", uint16(sql.Collation_Default), commit.Meta{Message: "first"})
+		})
+		tx := r.Begin(&admin{})
+		defer tx.Close()
+		main, err := tx.Open(t.Context(), mainBranch)
+		require.NoError(t, err)
+		r.KeepUp(tx)
+		time.Sleep(longTransaction)
+		require.NoError(t, node.Promote())
+		for range 3 << windowBits {
+			r.must(func(ctx *sql.Context, tx *Tx) error {
+				branch, err := tx.Open(ctx, mainBranch)
+				if err == nil {
+					_, err = tx.Commit(ctx, CommitOptions{Branch: branch, AllowEmpty: true})
+				}
+				return err
+			})
+		}
+		synctest.Wait()
+		view, err := node.Read(t.Context(), repo.Need{})
+		require.NoError(t, err)
+		defer view.Release()
+		assert.True(t, r.rivals.summaries.follow(main.Source.Ref, view.Head().Epoch.Start))
+	})
+}

@@ -29,8 +29,8 @@ type heldTurn struct {
 	lost <-chan struct{}
 }
 
-// holdTurn waits until the transaction has its turn on ref and on others, besides those it had, and returns the
-// position of the first. Turns are taken in the order of their refs, so no two transactions wait for each other.
+// holdTurn waits until the transaction has its turn on ref and on others, besides those it had, and returns a
+// position that includes the commits of their earlier turns. Turns are taken in the order of their refs, so no two transactions wait for each other.
 func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref) (reflog.Position, error) {
 	refs, lost, own := append([]reflog.Ref{ref}, others...), false, false
 	for _, turn := range t.turns {
@@ -44,7 +44,14 @@ func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref)
 			return 0, err
 		}
 	}
-	return t.turns[slices.Index(refs, ref)].position, nil
+	return t.heldAt(), nil
+}
+
+func (t *Tx) heldAt() (position reflog.Position) {
+	for _, turn := range t.turns {
+		position = max(position, turn.position)
+	}
+	return position
 }
 
 func (t *Tx) takeTurns(ctx context.Context, refs []reflog.Ref) error {

@@ -107,6 +107,9 @@ type Owner interface {
 	MayWrite() error
 	// Tenure is the one in which the session holds named locks, or zero. Its changes land in no other.
 	Tenure() uint64
+	// HoldLocks precedes each try at a change of refs. It protects the tables that the session has locked, or fails if they
+	// have changed.
+	HoldLocks(context.Context) error
 	// Program is the client's.
 	Program() repo.Program
 	// Wrote is told the position of each confirmed write.
@@ -152,7 +155,7 @@ type Tx struct {
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
 	// watches has those of Watch, by their databases and patterns.
-	watches map[reflog.Ref]reflog.Watch
+	watches map[reflog.Ref]*refWatch
 	// drawn has its AUTO_INCREMENT values, and spare those of its earlier runs.
 	drawn, spare []drawnRange
 	// mayLackKeys says that the statement may have begun after the node was last known to be current.
@@ -178,6 +181,8 @@ type Checkout struct {
 	readAsOf bool
 	// rivals is nil until the footprint is to be checked against each move of the branch.
 	rivals *rivalCheck
+	// unseenAfter is that of the checks at its earlier positions.
+	unseenAfter reflog.Position
 }
 
 // Begin starts a transaction, which must be closed.

@@ -1,7 +1,9 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +17,13 @@ import (
 // A diff, a log or a hash depends on where a ref points, and not on rows. So under protection the transaction watches that
 // ref, and commits only if it has stayed.
 
+// refWatch is of the refs that match a pattern, and that the user may read.
+type refWatch struct {
+	reflog.Watch
+	// No entry up to passed has changed one of them. unseenAfter is as in a rivalCheck.
+	passed, unseenAfter reflog.Position
+}
+
 // Watch protects the read of the refs that a pattern matches, if reads are protected. The view must be open.
 func (t *Tx) Watch(database, pattern string) error {
 	key := reflog.Ref{Database: database, Name: pattern}
@@ -22,13 +31,16 @@ func (t *Tx) Watch(database, pattern string) error {
 	if _, known := t.watches[key]; known || t.readMode < table.SerializableReads && !slices.ContainsFunc(t.checkouts, guards) {
 		return nil
 	}
-	watch, err := reflog.NewWatch(t.view, database, pattern)
+	if !strings.Contains(pattern, "*") && !t.rights.Reads(key) {
+		return nil // for this user it never exists
+	}
+	watch, err := reflog.NewWatch(t.rights.Filter(t.view), database, pattern)
 	if err != nil {
 		return err
 	} else if t.watches == nil {
-		t.watches = make(map[reflog.Ref]reflog.Watch)
+		t.watches = make(map[reflog.Ref]*refWatch)
 	}
-	t.watches[key] = watch
+	t.watches[key] = &refWatch{Watch: watch, passed: t.Position()}
 	return nil
 }
 
@@ -81,27 +93,51 @@ func (t *Tx) WatchesPattern() bool {
 	return false
 }
 
-// checkWatches fails with a clash if a watched ref has changed. It returns the watches for an entry of a database.
-func (t *Tx) checkWatches(ctx context.Context, database string) (own []reflog.Watch, _ error) {
-	if len(t.watches) == 0 {
-		return nil, nil
-	}
-	view, err := t.repo.node.Read(ctx, repo.Need{Latest: true})
-	if err != nil {
-		return nil, err
-	}
-	defer view.Release()
+// checkWatches fails with a clash if a watched ref has changed, up to a view. Unless the write to the database is
+// repeatable, it does so even if the ref is again as it was.
+func (t *Tx) checkWatches(view repo.View, database string, repeatable bool) error {
 	for ref, watch := range t.watches {
-		switch now, err := reflog.NewWatch(view, ref.Database, ref.Name); {
+		switch now, err := reflog.NewWatch(t.rights.Filter(view), ref.Database, ref.Name); {
 		case err != nil:
-			return nil, err
-		case now != watch:
-			return nil, &table.ClashError{Clashes: []string{ref.String() + " has changed since it was read"}}
-		case ref.Database == database:
-			own = append(own, watch)
-		case !strings.HasPrefix(ref.Name, refname.TagPrefix): // which no transaction moves
-			return nil, errTwoDatabases(database, ref.Database)
+			return err
+		case now != watch.Watch:
+			return changedWatch(ref)
+		case ref.Database != database && !strings.HasPrefix(ref.Name, refname.TagPrefix):
+			return errTwoDatabases(database, ref.Database)
 		}
 	}
-	return own, nil
+	if repeatable || len(t.watches) == 0 {
+		return nil
+	}
+	return t.checkWatchedLog(view)
+}
+
+func changedWatch(ref reflog.Ref) error {
+	return &table.ClashError{Clashes: []string{ref.String() + " has changed since it was read"}}
+}
+
+func (t *Tx) checkWatchedLog(view repo.View) error {
+	unread := stretch{view.Head().Position, view.Head().Position}
+	for _, watch := range t.watches {
+		unread.after = min(unread.after, watch.passed)
+	}
+	var clash error
+	err := readChanges(view, unread, func(event reflog.Event, c reflog.Change) {
+		for ref, watch := range t.watches {
+			if ref.Database == c.Ref.Database && event.Position > watch.passed && watch.Matches(c.Ref.Name) &&
+				t.rights.Reads(c.Ref) {
+				clash = changedWatch(ref)
+			}
+		}
+	})
+	if clash != nil || err != nil && !errors.Is(err, errLogGap) {
+		return cmp.Or(clash, err)
+	}
+	for _, watch := range t.watches {
+		if err != nil {
+			watch.unseenAfter = earliest(watch.unseenAfter, watch.passed)
+		}
+		watch.passed = unread.until
+	}
+	return nil
 }

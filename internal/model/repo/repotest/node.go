@@ -27,7 +27,9 @@ type Node struct {
 	fences   fences
 	locks    lockBoard
 
-	mu     sync.Mutex // orders writers
+	mu sync.Mutex // orders writers
+	// forced has the position at which each ref was last forced.
+	forced map[reflog.Ref]reflog.Position
 	latest atomic.Pointer[snapshot]
 	faults atomic.Pointer[Faults]
 	// changed is raised after latest is replaced.
@@ -60,7 +62,7 @@ type Faults struct {
 
 // New returns an empty node.
 func New(format chunk.Format) *Node {
-	n := &Node{format: format}
+	n := &Node{format: format, forced: map[reflog.Ref]reflog.Position{}}
 	byRef := func(a, b reflog.LiveRef) bool { return a.Compare(b.Ref) < 0 }
 	n.latest.Store(&snapshot{refs: btree.NewG(16, byRef)})
 	n.faults.Store(&Faults{})
@@ -203,6 +205,11 @@ func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Gett
 	if err != nil {
 		return 0, err
 	}
+	for ref := range p.Expected() {
+		if p.CheckedAt != 0 && n.forced[ref] > p.CheckedAt {
+			return 0, &reflog.ConflictError{Ref: ref, Forced: true}
+		}
+	}
 	for _, target := range entry.Targets() {
 		if err := n.copyClosure(ctx, source, target); err != nil {
 			return 0, err
@@ -215,6 +222,9 @@ func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Gett
 	next := &snapshot{head: head, refs: latest.refs.Clone(), events: append(latest.events, entry.Event())}
 	next.oldest, next.prunedUntil = latest.oldest, latest.prunedUntil
 	for _, c := range entry.Changes {
+		if c.Kind == reflog.Force {
+			n.forced[c.Ref] = entry.Position
+		}
 		if c.Kind == reflog.Delete {
 			next.refs.Delete(reflog.LiveRef{Ref: c.Ref})
 		} else {
