@@ -14,6 +14,6 @@ dropped the moves that were left.
 
 **Fix.** A move whose chunks are gone counts as a gap, for which the branch's commits stand in. The other moves are checked too.
 
-**Test.** `TestATransactionOutlastsACollectedCommit` and `TestAResetClashesAfterAnOlderPartOfTheLogIsPruned`. Both failed before.
+**Test.** `TestATransactionClashesWithACollectedCommit` and `TestAResetClashesAfterAnOlderPartOfTheLogIsPruned`. Both failed before.
 
 **Cost.** After a gap, a move that is left is checked twice, the second time by its remembered keys.

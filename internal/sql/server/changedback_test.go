@@ -332,11 +332,12 @@ func TestAResetClashesAfterAnOlderPartOfTheLogIsPruned(t *testing.T) {
 	c.refused("COMMIT", 1213, "")
 }
 
-// The voter still remembers the moves to and from a commit that was reset away, pruned from the log and collected.
-func TestATransactionOutlastsACollectedCommit(t *testing.T) {
+// The voter still remembers the moves to and from a commit that was reset away, pruned from the log and collected. Nothing
+// tells any more which rows it changed.
+func TestATransactionClashesWithACollectedCommit(t *testing.T) {
 	const change = "UPDATE t SET v = -v WHERE id = 1"
 	for _, c := range []struct{ pruned, logged, want string }{
-		{want: "^$"},
+		{want: "^error 1213.*log that is gone"},
 		{pruned: change + "; " + change, want: "^error 1213"},
 		{logged: change + "; CALL dolt_reset('--hard', 'HEAD~1')", want: "^error 1213"},
 	} {

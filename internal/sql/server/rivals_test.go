@@ -75,7 +75,7 @@ func TestAWriterThatDependsOnABusyBranchTakesItsTurn(t *testing.T) {
 		rival.must("CALL dolt_branch('side')", "UPDATE t SET v = v + 1")
 		var overtaken atomic.Int64
 		node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
-			if len(p.Updates) > 1 && !mainHeld.Load() && overtaken.Add(1) < 10 {
+			if len(p.Watches) > 0 && !mainHeld.Load() && overtaken.Add(1) < 10 {
 				assert.Empty(t, rival.ask("UPDATE t SET v = v + 1 WHERE id = 1"))
 			}
 			return nil
