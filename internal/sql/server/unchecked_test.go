@@ -149,18 +149,13 @@ func TestAWatchedRefClashesThoughItIsAgainAsItWas(t *testing.T) {
 
 func TestAReadAsOfABranchLocksThatAndNotItsTwin(t *testing.T) {
 	for branch, want := range map[string]string{"one": "^error 1213", "two": "^$"} {
-		for _, order := range [][2]string{{"one", "two"}, {"two", "one"}} {
-			server := serve(t, Options{Node: newNode(t)})
-			c := server.withTable()
-			c.must("CALL dolt_branch('one')", "CALL dolt_branch('two')", "BEGIN")
-			for _, twin := range order {
-				id := map[string]string{"one": "1", "two": "2"}[twin]
-				c.must("SELECT * FROM t AS OF '" + twin + "' WHERE id = " + id + " FOR UPDATE")
-			}
-			c.must("INSERT INTO t VALUES (3, 30)")
-			server.connect("db/" + branch).must("UPDATE t SET v = 0 WHERE id = 1")
-			assert.Regexp(t, want, c.ask("COMMIT"), "%v against %s", order, branch)
-		}
+		server := serve(t, Options{Node: newNode(t)})
+		c := server.withTable()
+		const lock = "SELECT * FROM t AS OF '%s' WHERE id = %d FOR UPDATE"
+		c.must("CALL dolt_branch('one')", "CALL dolt_branch('two')", "BEGIN",
+			fmt.Sprintf(lock, "one", 2), fmt.Sprintf(lock, "two", 2), fmt.Sprintf(lock, "one", 1), "INSERT INTO t VALUES (3, 30)")
+		server.connect("db/" + branch).must("UPDATE t SET v = 0 WHERE id = 1")
+		assert.Regexp(t, want, c.ask("COMMIT"), branch)
 	}
 }
 
