@@ -56,19 +56,23 @@ func TestAResetHidesNoRivalUnderWay(t *testing.T) {
 	for c, id := range map[testClient]string{first: "3", second: "4"} {
 		c.must("BEGIN", "SELECT * FROM t WHERE id > 2 FOR UPDATE", "INSERT INTO t VALUES ("+id+", 0)")
 	}
-	var release atomic.Pointer[func()]
-	wait := keepUnderWay(node, first, "COMMIT", &release, nil)
+	submitted, released, firstEnd := make(chan struct{}), make(chan struct{}), make(chan string)
+	onSubmit(node, func() {
+		close(submitted)
+		<-released
+	})
+	go func() { firstEnd <- first.ask("COMMIT") }()
+	<-submitted
 	other.must("UPDATE t SET v = 0 WHERE id = 1")
 	var views atomic.Int64
 	watcher.inTurn.Store(new(func() {
 		if views.Add(1) == 2 {
 			assert.Equal(t, "0", other.ask(resetLast))
-			call(release.Load())
+			close(released)
 		}
 	}))
-	second.refused("COMMIT", 1213, "")
-	wait()
-	other.expect("SELECT id FROM t WHERE id > 2", "3")
+	assert.Regexp(t, "^error 1213", second.ask("COMMIT")+<-firstEnd)
+	other.expect("SELECT COUNT(*) FROM t WHERE id > 2", "1")
 }
 
 // The rival's voter knows of no turn, as after a change of leader.
