@@ -1,19 +1,55 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"os"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary"
 )
 
-// hungAfter is far longer than a busy disk takes for one chunk.
-const hungAfter = 5 * time.Second
+const probeInterval = time.Second
 
-func (i *instance) diskProblems() []status.Problem {
-	if exchange := i.exchange.Load(); exchange == nil || exchange.LongestDiskRead() < hungAfter {
-		return nil
+// probeDisk lets the watch learn of a hang that holds up only temporary files or the cache, or that no write has met yet. It
+// syncs nothing, since that would delay the syncs that matter. A stop does not wait for it.
+func (i *instance) probeDisk(ctx context.Context) {
+	go func() {
+		var file *os.File
+		for parallel.Sleep(ctx, probeInterval) {
+			_ = i.store.Disk().Call(func() (err error) { // a disk that fails does not hang, and the store reports that
+				if file == nil {
+					file, err = atomicfile.Anonymous(i.Config().Data)
+				} else {
+					_, err = file.WriteAt([]byte{0}, 0)
+				}
+				return err
+			})
+		}
+		_ = file.Close()
+	}()
+}
+
+func (i *instance) diskProblems() (problems []status.Problem) {
+	report := func(text string) {
+		problems = append(problems, status.Problem{Kind: status.Disk, Detail: fmt.Sprintf(text, i.Config().Name, disk.HangsAfter)})
 	}
-	return []status.Problem{{Kind: status.Disk, Detail: fmt.Sprintf(
-		"%s has waited over %s for its disk to read a chunk; the nodes below it ask others", i.Config().Name, hungAfter)}}
+	if i.store.Disk().Longest() > disk.HangsAfter {
+		report("%s has waited over %s for its disk to end a write, and saves nothing meanwhile")
+	}
+	if exchange := i.exchange.Load(); exchange != nil && exchange.LongestDiskRead() >= disk.HangsAfter {
+		report("%s has waited over %s for its disk to read a chunk; the nodes below it ask others")
+	}
+	return problems
+}
+
+// writableVoter tells the followers that write through a voter to turn to another, while it stands aside.
+type writableVoter struct{ *primary.Group }
+
+func (v writableVoter) ProvenWithin(bound time.Duration) bool {
+	return v.Group.ProvenWithin(bound) && !v.StandsAside()
 }

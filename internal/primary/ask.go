@@ -231,7 +231,7 @@ func (g sequencer) AskLeader(
 				return repo.Answer{Body: r.body, End: func() {}, Lost: a.life.Done()}, nil
 			}
 			// A voter's writer may be stuck with its disk, while its pings go on.
-			kept, giveBack := g.seat.endingWhen(a.life, askPing, func(s standing) bool { return !s.current || s.DiskHangs })
+			kept, giveBack := g.seat.endingWhen(a.life, askPing, func(s standing) bool { return !s.current || s.isStuck })
 			a.keep(kept)
 			context.AfterFunc(kept, end)
 			return repo.Answer{Body: r.body, End: giveBack, Lost: kept.Done()}, nil

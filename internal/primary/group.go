@@ -159,6 +159,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 	if opts.FS == nil {
 		opts.FS = disk.System
 	}
+	opts.FS = opts.Store.Disk().Over(opts.FS, opts.Dir)
 	if err := opts.FS.RemoveAll(promotion.RehearsalDir(opts.Dir)); err != nil {
 		opts.Logger.Warn("cannot remove what the plan of a promotion left", "error", err)
 	}
@@ -290,6 +291,7 @@ func (g *Group) keepTime(ctx context.Context) {
 			core.Tick()
 			g.hearing.useStandingWord(core)
 			core.SetLacksHistory(g.history.lacksHistory())
+			core.SetDiskHangs(g.store.Disk().Hangs())
 			core.SetMemory(g.settings.Load().MemoryBytes)
 		})
 		g.routing.reroute()

@@ -74,7 +74,8 @@ type node struct {
 	// stalled, unless it is nil, holds up each sync until it is closed.
 	stalled atomic.Pointer[chan struct{}]
 	// stallsAll extends that to every use of the disk.
-	stallsAll atomic.Bool
+	stallsAll    atomic.Bool
+	stallsWrites atomic.Bool
 	// stallsOnlyLog spares the store.
 	stallsOnlyLog atomic.Bool
 	accepted      atomic.Pointer[listener]
@@ -189,7 +190,8 @@ func (n *node) filesystem() disk.FS {
 
 func (n *node) fs() vfs.FS {
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if stalled := n.stalled.Load(); stalled != nil && (n.stallsAll.Load() || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		isHung := n.stallsWrites.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose
+		if stalled := n.stalled.Load(); stalled != nil && (isHung || n.stallsAll.Load() || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 			if !n.stallsOnlyLog.Load() || strings.Contains(op.Path, "raft") {
 				<-*stalled
 			}

@@ -56,11 +56,11 @@ type place struct {
 	members         []consensus.Member
 	cut             []string
 	proven, hasLeft bool
-	diskHangs       bool
+	isStuck         bool
 }
 
 func (p place) equal(q place) bool {
-	return p.term == q.term && p.leader == q.leader && p.proven == q.proven && p.hasLeft == q.hasLeft && p.diskHangs == q.diskHangs &&
+	return p.term == q.term && p.leader == q.leader && p.proven == q.proven && p.hasLeft == q.hasLeft && p.isStuck == q.isStuck &&
 		slices.Equal(p.members, q.members) && slices.Equal(p.cut, q.cut)
 }
 
@@ -79,7 +79,7 @@ func (v *seat) tell(f func(*consensus.Core)) {
 	}
 	f(v.core)
 	s := v.standingOf(v.core.Status())
-	if now := (place{s.Term, s.Leader, s.Members, s.Cut, s.proven, v.core.HasLeft(), s.DiskHangs}); !now.equal(v.place) {
+	if now := (place{s.Term, s.Leader, s.Members, s.Cut, s.proven, v.core.HasLeft(), s.isStuck}); !now.equal(v.place) {
 		v.place = now
 		v.changed.Raise()
 	}

@@ -1,13 +1,16 @@
 package primary
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -39,15 +42,22 @@ func (g *Group) NewStage() (repo.Stage, error) {
 	return g.writer.newStage(), nil
 }
 
-func (wr *writer) newStage() *stage { return &stage{Stage: wr.store.NewStage(), writer: wr} }
+func (wr *writer) newStage() *stage { return &stage{Stage: wr.store.NewClientStage(), writer: wr} }
 
 // Close implements repo.Stage.
 func (st *stage) Close() {
-	for _, withdraw := range st.withdrawals {
-		withdraw()
-	}
+	withdrawals := st.withdrawals
 	st.withdrawals = nil
-	st.Stage.Close()
+	if len(withdrawals) == 0 {
+		st.Stage.Close()
+		return
+	}
+	st.writer.store.Disk().Tidy(func() {
+		for _, withdraw := range withdrawals {
+			withdraw()
+		}
+		st.Stage.Close()
+	})
 }
 
 // Consult implements repo.Consulting.
@@ -108,6 +118,9 @@ func (st *stage) pack(ctx context.Context, w *command.Write) (err error) {
 	release()
 	if err == nil && w.Unpacked == nil {
 		err = st.ship(ctx, view, w.Proposal)
+	}
+	if errors.Is(err, disk.ErrHung) {
+		err = fmt.Errorf("%w: on %s, %w", repo.ErrUnavailable, st.writer.name, err)
 	}
 	w.Bundle, w.ShippedBytes = bundle.Refer(w.Bundle, st.shipped...), st.shippedBytes
 	return err
@@ -179,7 +192,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	size := st.Size() - st.shippedBytes
 	notice.Size = size
 	// The stage counts bytes before compression, so the voters' own disks have the last word on those of a shipment.
-	if err := wr.claimRoom(ctx, maxFreeingBytes); err != nil {
+	if err := cmp.Or(wr.store.Disk().Check(), wr.claimRoom(ctx, maxFreeingBytes)); err != nil {
 		return err
 	}
 	shipment := wr.transfer.Ship(notice)
@@ -194,9 +207,13 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 		shipment.Release()
 		lease.Release()
 	}
-	work, working := errgroup.WithContext(ctx)
+	wanted, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	work, working := errgroup.WithContext(wanted)
+	packed := view.Again() // this may outlast the caller
+	commit, release := st.unsent(packed, p)
 	work.Go(func() error {
-		commit, release := st.unsent(view, p)
+		defer packed.Release()
 		defer release()
 		return shipment.Pack(working, commit)
 	})
@@ -205,7 +222,17 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 		lease, err = st.Admit(working, p.Targets())
 		return err
 	})
-	err := work.Wait()
+	err := wr.store.Disk().Await(work.Wait)
+	if errors.Is(err, disk.ErrHung) { // the work goes on, and Close must come after it
+		others.dismiss()
+		retract()
+		st.withdrawals = append(st.withdrawals, func() {
+			_ = work.Wait()
+			shipment.Release()
+			lease.Release()
+		})
+		return err
+	}
 	if err == nil {
 		patience := votersPatience + time.Duration(size/patienceBytes)*time.Second
 		if err = others.awaitMajority(ctx, patience); err != nil {

@@ -26,6 +26,8 @@ type standing struct {
 	provenAt time.Time
 	// proven says that it has caught up lately and has not stopped, and current that it is also in touch with a leader.
 	proven, current bool
+	// isStuck is about its disk. It may keep up nonetheless.
+	isStuck bool
 	// waiting is seat.waiting.
 	waiting *string
 }
@@ -40,8 +42,17 @@ func (v *seat) standing() standing {
 func (v *seat) standingOf(status consensus.Status) standing {
 	s := standing{Status: status, name: v.name, http: v.opts.Self.HTTP, provenAt: v.rounds.provenAt(), waiting: v.waiting.Load()}
 	s.proven = time.Since(s.provenAt) < currentFor && v.refusal() == nil && v.life.Err() == nil
-	s.current = s.proven && s.Leader != ""
+	s.current, s.isStuck = s.proven && s.Leader != "", v.store.Disk().IsStuck()
 	return s
+}
+
+// StandsAside reports whether clients and followers should turn to the other voters, since this one's disk hangs and
+// theirs can take writes. If they cannot, it is as good as they are for reads.
+func (g *Group) StandsAside() (aside bool) {
+	if g.store.Disk().Hangs() {
+		g.seat.tell(func(core *consensus.Core) { aside = core.OthersCanElect() })
+	}
+	return aside
 }
 
 // isOnlyVoter reports whether no other member has a vote.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -289,4 +290,30 @@ func TestASeedLeavesOutTheUnreadableEndOfAFailedWrite(t *testing.T) {
 	seeded, err := f.opts.FS.Stat(filepath.Join("/seed", pack.File.String()))
 	require.NoError(t, err)
 	require.Equal(t, pack.Size, seeded.Size())
+}
+
+func TestAStartMakesDurableWhatWasJustCopiedIntoPlace(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	f := newFixture(t, testOptions(mem), tinyLimits())
+	root := f.push("main", f.origin.Tree(smallTree))
+	require.NoError(t, f.Close())
+	moved := f.opts
+	moved.Dir = "/moved"
+	names, err := moved.FS.List(f.opts.Dir)
+	require.NoError(t, errors.Join(err, moved.FS.MkdirAll(moved.Dir, 0o750)))
+	for _, name := range names {
+		from, err := moved.FS.Open(filepath.Join(f.opts.Dir, name))
+		require.NoError(t, err)
+		to, err := moved.FS.Create(filepath.Join(moved.Dir, name))
+		require.NoError(t, err)
+		_, err = io.Copy(to, from)
+		require.NoError(t, err)
+	}
+
+	f.open(moved, f.limits)
+	f.push("main", f.origin.Edit(root))
+	require.NoError(t, f.Sync(t.Context()))
+	after := f.afterPowerLoss(mem, moved.Dir)
+	require.Equal(t, f.Head(), after.Head())
+	after.requireSound()
 }

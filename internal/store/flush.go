@@ -284,7 +284,7 @@ func (f *flusher) appendChunks(cut *state, saved *catalog, made *heldFiles) (sto
 		saved.addPack(packFile{File: file})
 	}
 	stored, err = f.records.write(&View{store: f.store, state: cut}, func() (_ *files.Writer, err error) {
-		t.pack, err = f.store.packWithRoom(t.pack, started)
+		t.pack, err = f.store.packWithRoom(f.store.dir, t.pack, started)
 		return t.pack, err
 	})
 	if err != nil {

@@ -66,7 +66,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	if !s.opts.ReadOnly {
-		err = s.removeStrays(held)
+		err = cmp.Or(s.removeStrays(held), s.dir.Settle(held.files))
 	} else if s.opts.Salvage {
 		err = s.reindex()
 	}

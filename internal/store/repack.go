@@ -62,7 +62,7 @@ func (r *repacker) takeRoom(bytes int64) bool {
 }
 
 func (r *repacker) openPack() (err error) {
-	r.open, err = r.store.packWithRoom(r.open, func(f *files.File) {
+	r.open, err = r.store.packWithRoom(r.store.dir, r.open, func(f *files.File) {
 		r.made.add(f)
 		r.fresh = append(r.fresh, packFile{File: f})
 	})
@@ -71,7 +71,7 @@ func (r *repacker) openPack() (err error) {
 
 // packWithRoom returns w if it has room. Otherwise it syncs w, if there is one, and returns a new pack. started is
 // given that pack's file, and must see that it is released.
-func (s *Store) packWithRoom(w *files.Writer, started func(*files.File)) (*files.Writer, error) {
+func (s *Store) packWithRoom(dir *files.Dir, w *files.Writer, started func(*files.File)) (*files.Writer, error) {
 	if w != nil {
 		if w.Offset() < s.limits.packBytes {
 			return w, w.Err()
@@ -80,7 +80,7 @@ func (s *Store) packWithRoom(w *files.Writer, started func(*files.File)) (*files
 			return w, err
 		}
 	}
-	fresh, err := s.dir.Create(files.Pack)
+	fresh, err := dir.Create(files.Pack)
 	if err != nil {
 		return w, err
 	}

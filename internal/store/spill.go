@@ -18,6 +18,7 @@ import (
 // saved or admitted. snapshot, sync, seal and release need Stage.mu exclusively. The other methods may run together.
 type spill struct {
 	store *Store
+	dir   *files.Dir
 	// A file takes writes from one core at a time, so a put that finds one lane busy uses the pack of another.
 	lanes [8]lane
 	// writing is held to change runs.
@@ -39,7 +40,9 @@ type lane struct {
 	open *files.Writer
 }
 
-func newSpill(s *Store) *spill { return &spill{store: s, packs: map[uint32]*files.File{}} }
+func newSpill(s *Store) *spill {
+	return &spill{store: s, dir: s.dir, packs: map[uint32]*files.File{}}
+}
 
 // add stores c. packed is its compressed form, or nil. add notices a repeat only among the recent chunks. Storing an
 // older chunk again wastes some room, but that is cheaper than a look-up in every run.
@@ -92,7 +95,7 @@ func (sp *spill) append(ctx context.Context, addr chunk.Addr, record pack.Record
 	}
 	l := sp.lockLane(addr)
 	defer l.mu.Unlock()
-	l.open, err = sp.store.packWithRoom(l.open, func(f *files.File) {
+	l.open, err = sp.store.packWithRoom(sp.dir, l.open, func(f *files.File) {
 		sp.mu.Lock()
 		defer sp.mu.Unlock()
 		sp.packs[f.ID] = f
@@ -123,7 +126,7 @@ func (sp *spill) writeRun(ctx context.Context, fewest int) error {
 	if written.Len() < fewest {
 		return nil
 	}
-	run, err := index.WriteUnsorted(ctx, sp.store.dir, written.AppendValues(nil))
+	run, err := index.WriteUnsorted(ctx, sp.dir, written.AppendValues(nil))
 	if err != nil {
 		return err
 	}
@@ -135,7 +138,7 @@ func (sp *spill) writeRun(ctx context.Context, fewest int) error {
 	if len(crowded) == 0 {
 		return nil
 	}
-	if run, err = index.Merge(ctx, sp.store.dir, crowded); err != nil {
+	if run, err = index.Merge(ctx, sp.dir, crowded); err != nil {
 		return err
 	}
 	sp.mu.Lock()
@@ -219,7 +222,7 @@ func (sp *spill) snapshot(ctx context.Context, durable bool) (*spill, error) {
 		}
 	}
 	sp.hold()
-	return &spill{store: sp.store, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs), synced: synced}, nil
+	return &spill{store: sp.store, dir: sp.dir, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs), synced: synced}, nil
 }
 
 // seal makes the packs durable and final. Later chunks go to new ones.

@@ -22,6 +22,8 @@ type Stage struct {
 	spilled, emptied atomic.Bool
 	// resumable marks the one stage that may have begun with the files of partial copies.
 	resumable bool
+	// isImpatient is set by NewClientStage.
+	isImpatient bool
 	// inherited counts the chunks that an earlier stage saved for this one.
 	inherited uint64
 	admitted  atomic.Bool
@@ -40,6 +42,9 @@ type Stage struct {
 
 // NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
 func (s *Store) NewStage() *Stage { return &Stage{store: s} }
+
+// NewClientStage is NewStage for a client's write. Its puts fail with disk.ErrHung rather than wait for ever.
+func (s *Store) NewClientStage() *Stage { return &Stage{store: s, isImpatient: true} }
 
 // Size is the uncompressed bytes put so far. A big stage may count a repeat twice.
 func (st *Stage) Size() int64 { return st.size.Load() }
@@ -141,6 +146,9 @@ func (st *Stage) moveToDisk(ctx context.Context) error {
 		return err
 	}
 	onDisk := newSpill(st.store)
+	if st.isImpatient {
+		onDisk.dir = onDisk.dir.Impatient()
+	}
 	for i, c := range chunks {
 		if _, err := onDisk.add(ctx, c, packed[i]); err != nil {
 			onDisk.release()

@@ -154,6 +154,9 @@ type Store struct {
 // Head is the end of the prefix of the log that readers see.
 func (s *Store) Head() reflog.Head { return s.state.Load().head }
 
+// Disk knows whether the node's disk hangs. Whoever else writes to the data directory may show it those writes too.
+func (s *Store) Disk() *disk.Watch { return s.dir.Watch() }
+
 // Cluster is the one to which the directory belongs.
 func (s *Store) Cluster() string { return s.state.Load().saved.Cluster }
 

@@ -37,6 +37,13 @@ func (s *Store) View() *View {
 	}
 }
 
+// Again opens the same state once more, for a reader that may outlast this view's. That must still be open.
+func (v *View) Again() *View {
+	again := &View{store: v.store, state: v.state}
+	again.released.Store(v.released.Load() || !v.state.held.join())
+	return again
+}
+
 // Release ends the view, once its reads have returned. It may be called more than once.
 func (v *View) Release() {
 	if !v.released.Swap(true) {

@@ -40,7 +40,20 @@ func SyncDir(path string) error {
 }
 
 // Anonymous returns a file without a name on the disk of dir. Closing it, or the end of the process, frees its space.
+// It fails with disk.ErrHung rather than wait for ever.
 func Anonymous(dir string) (*os.File, error) {
+	var file *os.File // one that comes too late is closed by the garbage collector
+	err := disk.OnScratch(func() (err error) {
+		file, err = anonymous(dir)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func anonymous(dir string) (*os.File, error) {
 	file, err := os.CreateTemp(dir, "anonymous-")
 	if err != nil {
 		return nil, err

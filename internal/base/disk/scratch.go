@@ -54,5 +54,25 @@ func (s *ScratchFile) Write(data []byte) (int, error) {
 		s.allowed = size + betweenLooks
 	}
 	s.allowed -= int64(len(data))
-	return s.file.Write(data)
+	err := OnScratch(func() error {
+		_, err := s.file.Write(data) // if the caller has given up, it does not matter what this finds in data
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// scratchWatch belongs to the process, since temporary files are always on the real disk.
+var scratchWatch Watch
+
+// OnScratch makes a call that writes a temporary file, as Watch.Await does.
+func OnScratch(call func() error) error {
+	return scratchWatch.Await(func() error { return scratchWatch.Call(call) })
+}
+
+// CloseScratch closes a file without a name, which frees its blocks, and so would wait for a disk that hangs.
+func CloseScratch(file *os.File) {
+	scratchWatch.Tidy(func() { _ = scratchWatch.Call(file.Close) })
 }

@@ -25,6 +25,9 @@ func (s *Server) ready(r *http.Request) (readiness, error) {
 	if state != status.Ready && state != status.Unproven {
 		return readiness{}, refusal(http.StatusServiceUnavailable, "this node answers no reads: it is %s", state)
 	}
+	if s.opts.StandsAside != nil && s.opts.StandsAside() {
+		return readiness{}, refusal(http.StatusServiceUnavailable, "this primary's disk hangs, and the others can take its work")
+	}
 	if !r.URL.Query().Has(onlyAsking) {
 		s.passedCheck.Store(new(time.Now()))
 	}

@@ -57,6 +57,8 @@ type Options struct {
 	Usage *access.Usage
 	// Notebook may be nil.
 	Notebook *tree.Notebook
+	// StandsAside, if not nil, says that a balancer should prefer other primaries, since this one's disk hangs.
+	StandsAside func() bool
 	// Head, if not nil, gives the node's last entry whether or not it is stale.
 	Head func() reflog.Head
 	// Keeps, if not nil, gives the refs whose data the node holds.

@@ -466,9 +466,6 @@ type Status struct {
 	Unvouched []string
 	// Old is set while the voter's log is behind Config.Saved.
 	Old bool
-	// DiskHangs is set while one write of the log has taken seconds, and is not just as slow as earlier ones. The voter may
-	// keep up nonetheless.
-	DiskHangs bool
 	// Cut lists the voters that have for some time been reached only by way of another. A link that is merely late is
 	// not cut, though Raft's messages may go round it.
 	Cut []string
@@ -479,7 +476,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.routes.nextHop(c.leader), Cut: c.routes.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
-		Old: c.log.last().Before(c.recovery.saved), Last: c.log.last(), DiskHangs: c.disk.isStuck(c.now),
+		Old: c.log.last().Before(c.recovery.saved), Last: c.log.last(),
 	}
 	s.Saved.Index = min(c.disk.logged, max(c.state.Commit, s.Applied.Index), s.Last.Index)
 	s.Saved.Term, _ = c.log.term(s.Saved.Index) // only what is settled is compacted

@@ -14,9 +14,6 @@ import (
 // stallTicks is how long the disk or the state machine may be busy with one job before the voter avoids leading.
 const stallTicks = 40
 
-// stuckTicks is how long a write of even the slowest disk may take before that counts as stuck.
-const stuckTicks = 5 * stallTicks
-
 // diskQueue makes one write of all that arrives during the write before it.
 type diskQueue struct {
 	// saved is the state in the latest write. sound says that a write with State.Sound has finished.
@@ -31,10 +28,10 @@ type diskQueue struct {
 	since             ticks
 	// slowness is the whole ticks that the slowest of the latest writes took, up to stallTicks.
 	slowness ticks
-	// longest is what the slowest write took that has ever ended.
-	longest ticks
 	// full is set while the voter sits out for want of room, and failing while the host tries a write again.
 	full, failing bool
+	// isHung is the host's word, which covers all that the node writes.
+	isHung bool
 	// allowed is the bytes of entries that may still come, if the host has limited those.
 	allowed int64
 	limited bool
@@ -108,17 +105,16 @@ func (d *diskQueue) delay(now ticks) ticks {
 // hangs reports whether the write in progress has taken longer than a span.
 func (d *diskQueue) hangs(span, now ticks) bool { return d.busy && now-d.since > span }
 
-// isStuck tells a disk that has stopped from one that is known to be slow, whose voter can still finish its work.
-func (d *diskQueue) isStuck(now ticks) bool {
-	return d.hangs(min(max(stallTicks, 2*d.longest), stuckTicks), now)
-}
-
 func (d *diskQueue) isStalled(now ticks) bool { return d.full || d.hangs(stallTicks, now) }
 
 func (d *diskQueue) isOutOfRoom() bool { return d.limited && d.allowed <= 0 }
 
 // SitOut says whether the voter should take no more entries, and avoid leading, because its disk is full.
 func (c *Core) SitOut(full bool) { c.disk.full = full }
+
+// SetDiskHangs says whether any write of the node has hung for seconds. A leader then gives way to a voter whose disk works.
+// That bars nobody from an election, since it may be true of all, while their logs still take votes.
+func (c *Core) SetDiskHangs(hangs bool) { c.disk.isHung = hangs }
 
 // AllowEntries limits the bytes of entries that the voter takes from a leader, until the next call. Those that are not
 // settled yet count too. A voter that its group needs may always take one more message, which may have a delete.
@@ -166,7 +162,6 @@ func (c *Core) Written() {
 	d := &c.disk
 	messages := d.inFlight
 	d.slowness = max(d.slowness*3/4, min(c.now-d.since-1, stallTicks))
-	d.longest = max(d.longest, c.now-d.since)
 	d.logged, d.sound = max(d.logged, d.logging), d.saved.Sound
 	d.inFlight, d.busy, d.failing = nil, false, false
 	c.keepNote(c.notes.saving)

@@ -133,6 +133,8 @@ func (c *Core) tickReign() {
 	}
 	if c.outpaced() || c.disk.isStalled(c.now) {
 		c.Abdicate()
+	} else if c.disk.isHung {
+		c.handOver(c.ableHeir())
 	} else if heir := c.quickerHeir(); heir != "" {
 		c.logger.Warn("handing over: this leader is short of CPU", "own_delay", c.ownDelay.present, "heir", heir)
 		c.handOver(heir)

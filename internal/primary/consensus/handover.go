@@ -97,15 +97,30 @@ func (c *Core) handOver(name string) {
 }
 
 func (c *Core) mayInherit(name string) bool {
-	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.disk.hangs(silenceTicks, c.now) || c.othersCanElect())
+	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.disk.hangs(silenceTicks, c.now) || c.OthersCanElect())
 }
 
-// othersCanElect reports whether a majority without the leader could vote and take entries. Otherwise an heir would only depose the
+// ableHeir is the best whose disk works, or empty.
+func (c *Core) ableHeir() string {
+	for _, h := range c.heirs() {
+		if c.isAble(h.name) && c.OthersCanElect() {
+			return h.name
+		}
+	}
+	return ""
+}
+
+func (c *Core) isAble(name string) bool {
+	pulse := c.survey.latest(name, c.now)
+	return pulse != nil && !pulse.Unable
+}
+
+// OthersCanElect reports whether a majority without this voter could vote and take entries. Otherwise an heir would only depose the
 // leader, and end all reads. A voter need not be fit for that: it may be waiting for this leader's data.
-func (c *Core) othersCanElect() bool {
+func (c *Core) OthersCanElect() bool {
 	voters, able := c.checkpoint.Voters(), 0
 	for _, name := range voters {
-		if pulse := c.survey.latest(name, c.now); name != c.name && pulse != nil && !pulse.Unable {
+		if name != c.name && c.isAble(name) {
 			able++
 		}
 	}

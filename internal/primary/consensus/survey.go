@@ -179,7 +179,7 @@ func (c *Core) tickSurvey() {
 	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.routes.chart[c.name], Intake: c.survey.takeIntake()}
 	pulse.Applied, pulse.Slowness = c.checkpoint.Applied.Index, c.disk.delay(c.now)
 	pulse.OwnDelay, pulse.NeedsWord = c.ownDelay.worst, c.needsWord()
-	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.disk.hangs(pulseTicks, c.now)
+	pulse.Unable = c.node == nil || !c.state.Sound || c.disk.full || c.disk.isHung || c.disk.hangs(pulseTicks, c.now)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)
 		for _, e := range c.log.after(c.state.Commit) {

@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Cache is safe for concurrent use. A voter has a nil Cache, which keeps nothing and allows only Get, Put and Close.
+// Cache is safe for concurrent use. A voter has a nil Cache, which keeps nothing and allows only Get, Offer, Put and Close.
 type Cache struct {
 	dir   string
 	index index
@@ -27,7 +27,11 @@ type Cache struct {
 	// disk is diskSpace, except in tests.
 	disk func(dir string) (free, total int64)
 
-	// mu is never held while a chunk is read or written.
+	offers offers
+	// reserving is held while a segment is made, and is taken before mu.
+	reserving sync.Mutex
+
+	// mu is never held across a call to the disk.
 	mu     sync.Mutex
 	queues [2]queue
 	// limit is the size that the operator allows, and room is the size that the disk has space for.
@@ -63,6 +67,9 @@ func (c *Cache) Get(addr chunk.Addr) chunk.Packed {
 	if c == nil {
 		return nil
 	}
+	if packed := c.offers.get(addr); packed != nil {
+		return slices.Clone(packed)
+	}
 	// The chunk may move to another segment between the look-up and the read.
 	for range 2 {
 		at, found := c.index.use(addr, 1)
@@ -86,7 +93,9 @@ func (c *Cache) read(addr chunk.Addr, at place) chunk.Packed {
 }
 
 // Has reports whether Get is likely to find a chunk. It reads no file, and does not count as a use.
-func (c *Cache) Has(addr chunk.Addr) bool {
+func (c *Cache) Has(addr chunk.Addr) bool { return c.offers.get(addr) != nil || c.isOnDisk(addr) }
+
+func (c *Cache) isOnDisk(addr chunk.Addr) bool {
 	at, found := c.index.use(addr, 0)
 	if !found {
 		return false
@@ -111,9 +120,12 @@ func (c *Cache) InUse(addr chunk.Addr) bool {
 
 // Put keeps a chunk that the caller has verified, if there is room. It never waits for an eviction.
 func (c *Cache) Put(addr chunk.Addr, packed chunk.Packed) {
-	if c == nil || c.Has(addr) {
-		return
+	if c != nil && !c.Has(addr) {
+		c.put(addr, packed)
 	}
+}
+
+func (c *Cache) put(addr chunk.Addr, packed chunk.Packed) {
 	kind := trial
 	if c.ghosts.Load().has(addr) {
 		kind = main
@@ -135,6 +147,8 @@ func (c *Cache) write(kind queueKind, addr chunk.Addr, packed chunk.Packed, uses
 
 // reserve returns a segment with room at an offset, and the number of that record, or nil.
 func (c *Cache) reserve(kind queueKind, length int, moving bool) (_ *segment, offset int64, number int) {
+	c.reserving.Lock()
+	defer c.reserving.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	allowed, weight := c.capacity(), weightOf(length)
@@ -152,7 +166,10 @@ func (c *Cache) reserve(kind queueKind, length int, moving bool) (_ *segment, of
 	q := &c.queues[kind]
 	if q.open == nil || q.open.weight+weight > c.segmentSize() {
 		c.lastNumber++
-		s, err := createSegment(c.dir, kind, c.lastNumber)
+		next := c.lastNumber
+		c.mu.Unlock()
+		s, err := createSegment(c.dir, kind, next)
+		c.mu.Lock()
 		if err != nil {
 			return nil, 0, 0
 		}
@@ -195,9 +212,8 @@ func (c *Cache) size() (size int64) {
 
 // Clear gives all the space back. The cache stays usable.
 func (c *Cache) Clear() {
-	c.mu.Lock()
+	c.offers.settle()
 	all := c.takeAll()
-	c.mu.Unlock()
 	if len(all) == 0 {
 		return
 	}
@@ -212,6 +228,7 @@ func (c *Cache) Close() {
 	if c == nil {
 		return
 	}
+	c.offers.settle()
 	c.mu.Lock()
 	c.closed = true
 	if c.timer != nil {
@@ -219,15 +236,16 @@ func (c *Cache) Close() {
 	}
 	c.mu.Unlock()
 	c.tasks.Wait()
-	c.mu.Lock()
-	all := c.takeAll()
-	c.mu.Unlock()
-	for _, s := range all {
+	for _, s := range c.takeAll() {
 		s.close()
 	}
 }
 
 func (c *Cache) takeAll() []*segment {
+	c.reserving.Lock()
+	defer c.reserving.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	all := slices.Concat(c.queues[trial].segments, c.queues[main].segments)
 	c.queues = [2]queue{}
 	return all

@@ -214,7 +214,7 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 			return outage(address, err)
 		}
 		if l.cached {
-			l.opts.Cache.Put(c.Addr, packed)
+			l.opts.Cache.Offer(c.Addr, packed)
 		}
 		return l.hand(i, c, packed)
 	}

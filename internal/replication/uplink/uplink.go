@@ -112,7 +112,7 @@ func (u *Uplink) NewStage() (repo.Stage, error) {
 	if !u.Accepting() {
 		return u.opts.Node.NewStage()
 	}
-	return stage{u.opts.Store.NewStage()}, nil
+	return stage{u.opts.Store.NewClientStage()}, nil
 }
 
 // stage implements repo.Stage. Its chunks travel only as the cargo of an errand.

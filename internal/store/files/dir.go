@@ -13,6 +13,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // ErrCorrupt marks damage found on disk.
@@ -26,7 +28,13 @@ const LockName = "LOCK"
 
 // Dir is safe for concurrent use.
 type Dir struct {
+	*locked
+	isImpatient bool
+}
+
+type locked struct {
 	fs     disk.FS
+	watch  disk.Watch
 	path   string
 	lock   io.Closer
 	self   disk.File
@@ -56,11 +64,11 @@ func Lock(filesystem disk.FS, path string) (*Dir, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is locked: another node is using it (%w)", path, err)
 	}
-	self, err := filesystem.OpenDir(path)
-	if err != nil {
+	d := &Dir{locked: &locked{path: path, lock: lock, checksums: map[string]uint32{}}}
+	d.fs = d.watch.Over(filesystem, path)
+	if d.self, err = d.fs.OpenDir(path); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d := &Dir{fs: filesystem, path: path, lock: lock, self: self, checksums: map[string]uint32{}}
 	d.names.away, d.names.inDoubt = map[Name]Name{}, map[Name]bool{}
 	found, err := d.List()
 	if err != nil {
@@ -70,6 +78,20 @@ func Lock(filesystem disk.FS, path string) (*Dir, error) {
 		d.lastID.Store(max(d.lastID.Load(), name.ID))
 	}
 	return d, nil
+}
+
+// Watch sees all that is written here.
+func (d *Dir) Watch() *disk.Watch { return &d.watch }
+
+// Impatient returns the same directory, for files whose writes fail with disk.ErrHung rather than wait for ever.
+func (d *Dir) Impatient() *Dir { return &Dir{d.locked, true} }
+
+// await makes a call that writes to the disk. After disk.ErrHung it may still be running.
+func (d *Dir) await(call func() error) error {
+	if d.isImpatient {
+		return d.watch.Await(call)
+	}
+	return call()
 }
 
 // makeDir is a durable MkdirAll.
@@ -104,6 +126,27 @@ func (d *Dir) Bytes() int64 { return d.bytes.Load() }
 // Sync makes the directory's names durable.
 func (d *Dir) Sync() error {
 	return d.whileOpen(d.syncNames)
+}
+
+// Settle makes durable the files that were found here, and the directory's own name. A program that has just moved or
+// copied them into place has left all that in the page cache.
+func (d *Dir) Settle(found []*File) error {
+	const atOnce = 16                            // they then share their flushes of the device
+	_ = disk.SyncDir(d.fs, filepath.Dir(d.path)) // it may be closed to this account
+	var syncs errgroup.Group
+	syncs.SetLimit(atOnce)
+	for _, f := range found {
+		syncs.Go(func() error {
+			handle, err := d.fs.Open(d.join(f.String()))
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil // it has a stand-in
+			} else if err != nil {
+				return err
+			}
+			return errors.Join(handle.SyncData(), handle.Close())
+		})
+	}
+	return syncs.Wait()
 }
 
 // whileOpen changes no names in a directory that has taken this one's place.

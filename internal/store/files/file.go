@@ -117,7 +117,11 @@ func (f *File) Release() {
 	if f.holds.Add(-1) > 0 {
 		return
 	}
-	// Whatever fails here leaves a stray file at worst, which the next start removes.
+	f.dir.watch.Tidy(f.remove) // the last holder may be a query
+}
+
+// remove leaves a stray file at worst if anything fails, which the next start removes.
+func (f *File) remove() {
 	f.unmap()
 	if f.handle != nil {
 		_ = f.handle.Close()
@@ -128,7 +132,11 @@ func (f *File) Release() {
 }
 
 // Sync makes the content durable. It fails for good once it has failed, or WriteBack has.
-func (f *File) Sync() error { return f.syncer.Do(f.handle.SyncData) }
+func (f *File) Sync() error { return f.sync(f.handle.SyncData) }
+
+func (f *File) sync(call func() error) error {
+	return f.syncer.Do(func() error { return f.dir.await(call) })
+}
 
 // ReadAt implements io.ReaderAt. A sector that the disk cannot read is damage, just as wrong bytes are.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {

@@ -28,9 +28,11 @@ type Writer struct {
 // Create starts a file.
 func (d *Dir) Create(kind Kind) (*Writer, error) {
 	f := &File{Name: Name{ID: d.lastID.Add(1), Kind: kind}, dir: d}
-	err := d.whileOpen(func() (err error) {
-		f.handle, err = d.fs.Create(d.join(f.String()))
-		return err
+	err := d.await(func() error { // a file that comes too late is an empty stray
+		return d.whileOpen(func() (err error) {
+			f.handle, err = d.fs.Create(d.join(f.String()))
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func (w *Writer) Flush() error {
 		w.write(w.buffer)
 	}
 	w.written, w.buffer = w.Offset(), w.buffer[:0]
-	if cap(w.buffer) > 2*bufferSize {
+	if cap(w.buffer) > 2*bufferSize || w.err != nil { // a write that hangs still has it
 		w.buffer = nil
 	}
 	if w.err == nil && w.written/WritebackStep > before/WritebackStep {
@@ -75,9 +77,11 @@ func (w *Writer) Flush() error {
 }
 
 func (w *Writer) write(data []byte) {
-	var written int
-	written, w.err = w.handle.Write(data)
-	w.count(int64(written))
+	w.err = w.dir.await(func() error {
+		written, err := w.handle.Write(data)
+		w.count(int64(written))
+		return err
+	})
 }
 
 // WriteThrough hands data to the operating system without a copy, and leaves it to others to call WriteBack.
@@ -91,7 +95,7 @@ func (w *Writer) WriteThrough(data []byte) error {
 
 // WriteBack has the disk begin to write the file up to an offset.
 func (f *File) WriteBack(offset int64) error {
-	return f.syncer.Do(func() error { return f.handle.WriteBack(offset) })
+	return f.sync(func() error { return f.handle.WriteBack(offset) })
 }
 
 // Sync makes all that was appended durable.

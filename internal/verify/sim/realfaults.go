@@ -58,6 +58,7 @@ func (g *realGroup) faults(n *node) (victim string, _ []fault) {
 		{"slow disk", func() { v.slowDisk(slow, slow) }, v.mendDisk},
 		{"slow Raft log", func() { v.slowDisk(slow, 0) }, v.mendDisk},
 		{"slow store", func() { v.slowDisk(0, slow) }, v.mendDisk},
+		{"hung disk", func() { v.diskHangs.Store(true) }, v.mendDisk},
 		{"voter paused", v.pause, v.resume},
 		w.starvation("voter starved", v, starving),
 		w.starvation("follower starved", n, starving),
@@ -129,7 +130,10 @@ func (v *realVoter) slowDisk(logSync, storeSync time.Duration) {
 	v.storeSync.Store(int64(storeSync))
 }
 
-func (v *realVoter) mendDisk() { v.slowDisk(0, 0) }
+func (v *realVoter) mendDisk() {
+	v.slowDisk(0, 0)
+	v.diskHangs.Store(false)
+}
 
 func (v *realVoter) crash(powerLoss bool) {
 	p := v.process

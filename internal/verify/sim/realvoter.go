@@ -49,6 +49,7 @@ type realVoter struct {
 	// usualSync is how long a sync takes, unless logSync or storeSync is more.
 	usualSync          time.Duration
 	logSync, storeSync atomic.Int64
+	diskHangs          atomic.Bool
 	// read is how long each read of a file takes.
 	read atomic.Int64
 	// hasLostData lasts from the loss of its disk until it has recovered.
@@ -181,6 +182,10 @@ func (p *voterProcess) delayDisk(op errorfs.Op) error {
 	if delay := p.read.Load(); delay > 0 && op.Kind == errorfs.OpFileReadAt {
 		parallel.Sleep(p.life, time.Duration(delay))
 	}
+	isWrite := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose
+	for isWrite && p.isUp.Load() && p.diskHangs.Load() && parallel.Sleep(p.life, time.Second) {
+		continue
+	}
 	if p.isUp.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 		slow := &p.storeSync
 		if strings.HasPrefix(op.Path, wal.DirIn(dataDir)) {
@@ -207,8 +212,10 @@ func (p *voterProcess) checkStatus() {
 		w.fail("%s has stopped: %v", p.name, s.Problems)
 	case s.State == status.Copying:
 		w.see("voter copying")
+	case p.group.StandsAside():
+		w.see("voter stands aside")
 	}
-	if s.State != status.Ready || p.logSync.Load()+p.storeSync.Load() > 0 {
+	if s.State != status.Ready || p.logSync.Load()+p.storeSync.Load() > 0 || p.diskHangs.Load() {
 		p.unwellAt = w.now
 	} else if p.hasLostData && w.now-p.unwellAt > recovery {
 		p.hasLostData = false
