@@ -25,7 +25,7 @@ type forked struct {
 	// The steps run in this order. The last are again on the branch of one.
 	one, other, last []string
 	clash, rows      string
-	// flag, if set, is one that the clash must name, and with which the merge must then give the rows.
+	// flag, if set, has those with which the merge must give the rows. Without them it must clash, and name the first.
 	flag string
 }
 
@@ -38,7 +38,8 @@ func (f forked) check(t *testing.T, server *compattest.Server, base ...string) {
 		conn.Must(t, slices.Concat(base, steps("CALL dolt_branch('edit')"), sides, steps("USE db"))...)
 		clashing := conn.Ask("SELECT COUNT(*) FROM dolt_preview_merge_conflicts_summary('main', 'edit')")
 		if answer := conn.Ask("CALL dolt_merge('edit')"); f.flag != "" {
-			assert.Contains(t, answer, f.flag, sides)
+			first, _, _ := strings.Cut(f.flag, ", ")
+			assert.Contains(t, answer, first, sides)
 			assert.Equal(t, "1", clashing, sides)
 			conn.Must(t, "CALL dolt_merge('edit', "+f.flag+")")
 			assert.Equal(t, f.rows, conn.Ask("SELECT * FROM t ORDER BY id"), sides)
@@ -192,7 +193,8 @@ func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
 		f.check(t, server, notes...)
 	}
 	forked{
-		one: steps(addMemo, "UPDATE t SET memo = note", dropNote, renameMemo), other: steps(editNote), rows: "1,1,old column; 2,1,a",
+		one: steps(addMemo, "UPDATE t SET memo = note", dropNote, renameMemo), other: steps(editNote),
+		flag: "'--column=t.note=note'", rows: "1,1,old column; 2,1,a",
 	}.check(t, server, slices.Concat(notes, steps("UPDATE t SET note = 'a' WHERE id = 2"))...)
 	// The branch that is merged in lacks the column only because it is older.
 	forked{

@@ -44,20 +44,23 @@ func TestValuesFollowTheirColumnsThroughAnyMigration(t *testing.T) {
 	const rows = "(1, 10, 20), (2, 30, 40)"
 	rename := func(from, to string) []string { return steps("ALTER TABLE t RENAME COLUMN " + from + " TO " + to) }
 	swap := slices.Concat(rename("a", "x"), rename("b", "a"), rename("x", "b"))
-	for name, c := range map[string]struct{ before, after []string }{
-		"a reload after a swap":    {swap, reloaded("id INT PRIMARY KEY, b INT, a INT", rows)},
-		"a reload after a new key": {rename("id", "k"), slices.Concat(reloaded("k INT PRIMARY KEY, a INT, b INT", rows), rename("k", "id"))},
-		"a swap and a reload":      {nil, slices.Concat(swap, reloaded("id INT PRIMARY KEY, b INT, a INT", rows))},
-		"a rename and a reload":    {nil, slices.Concat(rename("a", "c"), reloaded("id INT PRIMARY KEY, c INT, b INT", rows))},
-		"a copy and a rename":      {nil, slices.Concat(rebuilt("a"), rename("a", "c"))},
-		"a rename and a late copy": {nil, slices.Concat(rename("a", "c"), copiedAside("c"))},
-		"a late copy and a swap":   {nil, slices.Concat(copiedAside("a"), swap)},
-		"two copies":               {rebuilt("a"), slices.Concat(rebuilt("a"), rebuilt("b"))},
+	for name, c := range map[string]struct {
+		before, after []string
+		flag          string
+	}{
+		"a reload after a swap":    {swap, reloaded("id INT PRIMARY KEY, b INT, a INT", rows), ""},
+		"a reload after a new key": {rename("id", "k"), slices.Concat(reloaded("k INT PRIMARY KEY, a INT, b INT", rows), rename("k", "id")), ""},
+		"a swap and a reload":      {nil, slices.Concat(swap, reloaded("id INT PRIMARY KEY, b INT, a INT", rows)), ""},
+		"a rename and a reload":    {nil, slices.Concat(rename("a", "c"), reloaded("id INT PRIMARY KEY, c INT, b INT", rows)), ""},
+		"a copy and a rename":      {nil, slices.Concat(rebuilt("a"), rename("a", "c")), "'--column=t.a=c'"},
+		"a rename and a late copy": {nil, slices.Concat(rename("a", "c"), copiedAside("c")), "'--column=t.a=c'"},
+		"a late copy and a swap":   {nil, slices.Concat(copiedAside("a"), swap), "'--column=t.a=b'"},
+		"two copies":               {rebuilt("a"), slices.Concat(rebuilt("a"), rebuilt("b")), "'--column=t.a=a', '--column=t.b=b'"},
 		"a copy that is swapped in": {nil, slices.Concat(rebuilt("a")[:2], rename("a", "old"), rename("tmp", "a"),
-			steps("ALTER TABLE t DROP old"))},
+			steps("ALTER TABLE t DROP old")), "'--column=t.a=a'"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			forked{one: c.after, other: steps("REPLACE INTO t VALUES (2, 31, 40), (3, 50, 60)"), rows: "1,10,20; 2,31,40; 3,50,60"}.
+			forked{one: c.after, other: steps("REPLACE INTO t VALUES (2, 31, 40), (3, 50, 60)"), flag: c.flag, rows: "1,10,20; 2,31,40; 3,50,60"}.
 				checkByEachRoute(t, server, slices.Concat(pairs, c.before)...)
 		})
 	}
@@ -66,7 +69,10 @@ func TestValuesFollowTheirColumnsThroughAnyMigration(t *testing.T) {
 func TestAPickedRowKeepsItsColumnsWhenEachSideRebuiltAnother(t *testing.T) {
 	conn := compattest.Ours(t).Fresh(t)
 	conn.Must(t, slices.Concat(pairs, steps("CALL dolt_branch('edit')"), rebuilt("a"), steps("USE `db/edit`"), rebuilt("b"),
-		steps("INSERT INTO t VALUES (3, 4, 120)", "USE db", "CALL dolt_cherry_pick('edit')"))...)
+		steps("INSERT INTO t VALUES (3, 4, 120)", "USE db"))...)
+	assert.Contains(t, conn.Ask("CALL dolt_cherry_pick('edit')"), "'--column=t.a=a'")
+	assert.Contains(t, conn.Ask("CALL dolt_cherry_pick('edit', '--column=t.a=a')"), "'--column=t.b=b'")
+	conn.Must(t, "CALL dolt_cherry_pick('edit', '--column=t.a=a', '--column=t.b=b')")
 	assert.Equal(t, "4,120", conn.Ask("SELECT a, b FROM t WHERE id = 3"))
 }
 
@@ -77,7 +83,7 @@ func TestAColumnThatWasCopiedAsideAndCopiedAgainClashes(t *testing.T) {
 	} {
 		forked{
 			one:   slices.Concat(steps("ALTER TABLE t ADD e INT"), copiedAside("a"), again, steps("ALTER TABLE t RENAME COLUMN a TO c")),
-			other: steps("INSERT INTO t VALUES (3, 50, 60)"), clash: "and dropped that too",
+			other: steps("INSERT INTO t VALUES (3, 50, NULL)"), clash: "'--column=t.a=c'",
 		}.check(t, server, pairs...)
 	}
 }
@@ -100,7 +106,7 @@ func TestAColumnThatOnceHadADroppedOnesNameKeepsANewRowsValue(t *testing.T) {
 	server := compattest.Ours(t)
 	for _, away := range []string{"ALTER TABLE t RENAME COLUMN b TO c", "ALTER TABLE t RENAME COLUMN b TO a", "CALL dolt_revert('HEAD')"} {
 		one := steps("ALTER TABLE t DROP b", "ALTER TABLE t RENAME COLUMN a TO b", away)
-		forked{one: one, other: steps("INSERT INTO t VALUES (3, 50, 60)"), rows: "1,10; 2,30; 3,50"}.checkByEachRoute(t, server, pairs...)
+		forked{one: one, other: steps("INSERT INTO t VALUES (3, 50, 60)"), flag: bIsGone, rows: "1,10; 2,30; 3,50"}.checkByEachRoute(t, server, pairs...)
 		forked{one: one, other: steps("INSERT INTO t VALUES (3, NULL, 60)"), clash: "may have put another in its place"}.check(t, server, pairs...)
 	}
 }

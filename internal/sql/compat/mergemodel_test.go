@@ -60,12 +60,16 @@ type mergeModel struct {
 	// starts has each column's first default, and givers the commits that gave each name to a column.
 	starts []string
 	givers map[string][]*modelCommit
+	// copied has the ids of the columns that a copy has replaced. If statesCopies is set, a clash that names one gets its flag.
+	copied       map[int]bool
+	statesCopies bool
 }
 
 func newMergeModel(t *testing.T, server *compattest.Server, seed uint64) *mergeModel {
 	m := &mergeModel{
 		T: t, Rand: rand.New(rand.NewPCG(seed, 1)), conn: server.Fresh(t), branch: "main", starts: []string{"NULL", "NULL", "NULL"},
 		heads: map[string]*modelCommit{}, commits: map[string]*modelCommit{}, givers: map[string][]*modelCommit{},
+		copied: map[int]bool{},
 	}
 	m.run("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT)", "INSERT INTO t VALUES (0, 1, 2, 3), (1, 4, 5, 6), (2, 7, 8, 9)")
 	m.note(modelTable{name: "t", columns: []modelColumn{{0, "a", "NULL"}, {1, "b", "NULL"}, {2, "c", "NULL"}}})
@@ -175,7 +179,7 @@ func (m *mergeModel) migrate() {
 	case 4, 5:
 		m.run(alter+"ADD tmp INT DEFAULT "+c.preset, "UPDATE "+t.name+" SET tmp = "+c.name, alter+"DROP "+c.name,
 			alter+"RENAME COLUMN tmp TO "+c.name)
-		t.columns = append(slices.Delete(t.columns, at, at+1), c)
+		t.columns, m.copied[c.id] = append(slices.Delete(t.columns, at, at+1), c), true
 	default:
 		definition := "id INT PRIMARY KEY"
 		for _, column := range t.columns {
@@ -190,7 +194,7 @@ func (m *mergeModel) migrate() {
 	}
 }
 
-// drop takes a column away, or gives its name at once to a new one. No other gets that name, and so counts as its copy.
+// drop takes a column away, or gives its name at once to a new one. No other gets that name.
 func (m *mergeModel) drop() {
 	t := m.head().modelTable
 	at := m.IntN(len(t.columns))
@@ -312,7 +316,11 @@ func (m *mergeModel) mergedRow(columns []modelColumn, stored [3]modelRow) (row m
 // bring runs a call that merges. It may be refused, but must otherwise give the model's rows.
 func (m *mergeModel) bring(call string, base, theirs *modelCommit, parents ...*modelCommit) (succeeded bool) {
 	want, ok := m.merged(base.modelTable, m.head().modelTable, theirs.modelTable)
-	if answer := m.ask(call); strings.Contains(answer, "merge refused") {
+	answer := m.ask(call)
+	if m.statesCopies && strings.Contains(answer, "--column=") {
+		answer = m.ask(strings.TrimSuffix(call, ")") + m.flagsOfCopies(base.columns, want) + ")")
+	}
+	if strings.Contains(answer, "merge refused") {
 		m.story = append(m.story, "-- "+answer)
 		return false
 	} else if !strings.Contains(answer, "nothing to commit") {
@@ -322,6 +330,16 @@ func (m *mergeModel) bring(call string, base, theirs *modelCommit, parents ...*m
 	m.note(want, parents...)
 	require.Equal(m, want.rows, m.head().rows, "%v", m)
 	return true
+}
+
+// flagsOfCopies has none for a column that has only been renamed, retyped or loaded again.
+func (m *mergeModel) flagsOfCopies(base []modelColumn, result modelTable) (flags string) {
+	for _, old := range base {
+		if at := slices.IndexFunc(result.columns, func(c modelColumn) bool { return c.id == old.id }); m.copied[old.id] {
+			flags += fmt.Sprintf(", '--column=%s.%s=%s'", result.name, old.name, result.columns[at].name)
+		}
+	}
+	return flags
 }
 
 // base is nil if there are several.
@@ -372,6 +390,8 @@ func TestEditsMergeAcrossRandomMigrationsThatKeepAllValues(t *testing.T) {
 			m.migrate()
 		}
 		m.fork("edit")
+		clear(m.copied)
+		m.statesCopies = true
 		for round := range 1 + m.IntN(3) {
 			m.fork("work")
 			m.use([]string{"main", "work", "work"}[m.IntN(3)])

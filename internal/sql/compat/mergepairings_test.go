@@ -12,13 +12,13 @@ import (
 
 const (
 	unplaced = "may have put another in its place"
-	inexact  = "did not have exactly its values"
+	bIsGone  = "'--column=t.b='"
 	newPair  = "INSERT INTO t VALUES (3, 50, 60)"
 )
 
 var bMovedToC = steps("ALTER TABLE t ADD c INT", "UPDATE t SET c = b", "ALTER TABLE t DROP b")
 
-func TestAValueInALostColumnClashesIfAnyWasGained(t *testing.T) {
+func TestAValueInALostColumnClashes(t *testing.T) {
 	server := compattest.Ours(t)
 	for _, key := range []string{"PRIMARY KEY", "NOT NULL UNIQUE"} {
 		base := steps("CREATE TABLE t (id INT "+key+", a INT, b INT)", pairs[1])
@@ -26,7 +26,9 @@ func TestAValueInALostColumnClashesIfAnyWasGained(t *testing.T) {
 			forked{one: work, other: steps(newPair), clash: unplaced + " (give '--column=t.b=c' if"}.checkByEachRoute(t, server, base...)
 			forked{one: work, other: steps("INSERT INTO t VALUES (3, 50, NULL)"), rows: "1,10,20; 2,30,40; 3,50,NULL"}.check(t, server, base...)
 		}
-		forked{one: bMovedToC[2:], other: steps(newPair), rows: "1,10; 2,30; 3,50"}.check(t, server, base...)
+		forked{one: bMovedToC[2:], other: steps(newPair), flag: bIsGone, rows: "1,10; 2,30; 3,50"}.check(t, server, base...)
+		forked{one: bMovedToC[2:], other: steps("INSERT INTO t VALUES (3, 50, NULL)", "UPDATE t SET a = 1 WHERE id = 1", "DELETE FROM t WHERE id = 2"),
+			rows: "1,1; 3,50"}.checkByEachRoute(t, server, base...)
 	}
 	// The column that is gained may have the name of another that is lost.
 	forked{
@@ -50,7 +52,7 @@ func TestAValueClashesInAColumnThatAnInexactCopyReplaced(t *testing.T) {
 		forked{one: work, other: steps("UPDATE t SET a = 11 WHERE id = 1"), rows: "1,11,2000; 2,30,4000"}.checkByEachRoute(t, server, pairs...)
 	}
 	forked{one: scaled, other: append(slices.Clone(scaled), newPair), rows: "1,10,2000; 2,30,4000; 3,50,60"}.check(t, server, pairs...)
-	forked{one: steps(addMemo, dropNote, renameMemo), other: steps(editNote), clash: inexact}.checkByEachRoute(t, server, notes...)
+	forked{one: steps(addMemo, dropNote, renameMemo), other: steps(editNote), clash: replaced}.checkByEachRoute(t, server, notes...)
 }
 
 func TestTwoCopiesThroughOneScratchNameCrossNoColumns(t *testing.T) {
@@ -112,7 +114,8 @@ func TestAStatedPairingOutranksTheGuess(t *testing.T) {
 		flags, answer string
 	}{
 		{bMovedToC, "'--column=t.b='", "3,50,NULL"},
-		{bMovedToC, "'--theirs'", "3,50,NULL"},
+		{bMovedToC, "'--theirs'", "'--column=t.b=c'"},
+		{bMovedToC[2:], "'--theirs'", "3,50"},
 		{again, "'--column=t.b=b'", "3,50,60"},
 		{again, "'--column=t.b='", "3,50,NULL"},
 		{again, "'--column=t.a=b', '--column=t.b=a'", "3,60,50"},

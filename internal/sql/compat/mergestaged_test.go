@@ -31,9 +31,6 @@ func TestANewRowKeepsAValueThatWasCopiedIntoAnOlderColumn(t *testing.T) {
 			for _, value := range []string{"b", "b * 100"} {
 				batches := steps("UPDATE t SET c = "+value+" WHERE id = 1", "UPDATE t SET c = "+value+" WHERE id = 2")
 				for before := range len(batches) + 1 {
-					if before == len(batches) && value != "b" {
-						continue // nothing tells this from a lone drop
-					}
 					base := slices.Concat(pairsWith(key), steps("ALTER TABLE t ADD c "+declaration), batches[:before])
 					work := slices.Concat(batches[before:], steps(dropB))
 					for _, write := range []string{newRowOfB, "UPDATE t SET b = NULL WHERE id = 2"} {
@@ -54,7 +51,7 @@ func TestANewRowKeepsAValueThatWasCopiedIntoAnOlderColumn(t *testing.T) {
 	}
 }
 
-func TestABackfillOfAnOlderColumnIsFoundInAnyHistory(t *testing.T) {
+func TestNoValueIsLostToABackfillOfAnOlderColumnInAnyHistory(t *testing.T) {
 	server, staged := compattest.Ours(t), slices.Concat(pairs, bMovedToC[:1])
 	refused := forked{one: bMovedToC[1:], other: steps(newRowOfB), clash: flagFromBToC}
 	refused.checkByEachRoute(t, server, staged...)
@@ -69,8 +66,8 @@ func TestABackfillOfAnOlderColumnIsFoundInAnyHistory(t *testing.T) {
 	}
 	forked{one: slices.Concat(steps("INSERT INTO t (id, b) VALUES (1, 2)"), bMovedToC[1:]), other: steps(newRowOfB), clash: flagFromBToC}.
 		check(t, server, pairs[0], bMovedToC[0])
-	forked{one: bMovedToC[1:], other: steps("INSERT INTO t (id) VALUES (3)"), clash: flagFromBToC}.
-		check(t, server, pairs[0], pairs[1], "ALTER TABLE t ADD c INT DEFAULT 5")
+	// A copy of only NULLs makes no commit.
+	refused.check(t, server, pairs[0], "INSERT INTO t (id) VALUES (1)", bMovedToC[0])
 	for _, write := range []string{"INSERT INTO t (id, a) VALUES (2, 20)", "UPDATE t SET a = 20"} {
 		forked{one: bMovedToC[1:], other: steps(write), clash: flagFromBToC}.
 			check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT AS (a + 1) VIRTUAL, c INT)", "INSERT INTO t (id, a) VALUES (1, 10)")
@@ -82,18 +79,18 @@ func TestABackfillOfAnOlderColumnIsFoundInAnyHistory(t *testing.T) {
 	assert.Contains(t, conn.Ask("CALL dolt_revert('HEAD~3..HEAD~')"), flagFromBToC)
 }
 
-func TestADropBesideOrdinaryEditsMerges(t *testing.T) {
+func TestNewRowsMergeWithoutAColumnThatIsStatedToBeGone(t *testing.T) {
 	server := compattest.Ours(t)
 	base := slices.Concat(pairs, steps(bMovedToC[0], "INSERT INTO t VALUES (4, 4, 5, 6)"))
 	forked{
 		one:   steps("UPDATE t SET a = a + 1", "UPDATE t SET c = 9 WHERE id = 1", dropB),
 		other: steps(newRowOfB, "INSERT INTO t (id, b) VALUES (5, 5)"),
-		rows:  "1,11,9; 2,31,NULL; 3,50,NULL; 4,5,6; 5,NULL,NULL",
+		flag:  bIsGone, rows: "1,11,9; 2,31,NULL; 3,50,NULL; 4,5,6; 5,NULL,NULL",
 	}.checkByEachRoute(t, server, slices.Concat(base, steps("UPDATE t SET b = 0 WHERE id = 4"))...)
 	forked{
 		one:   bMovedToC[1:],
 		other: steps("INSERT INTO t VALUES (3, 50, 60, 60), (5, 5, NULL, 7), (6, 6, NULL, NULL)", "UPDATE t SET a = 11 WHERE id = 1"),
-		rows:  "1,11,20; 2,30,40; 3,50,60; 4,4,5; 5,5,7; 6,6,NULL",
+		flag:  bIsGone, rows: "1,11,20; 2,30,40; 3,50,60; 4,4,5; 5,5,7; 6,6,NULL",
 	}.check(t, server, base...)
 }
 
@@ -104,11 +101,11 @@ func TestADropMergesThoughNoRowCouldHaveAllTheDefaults(t *testing.T) {
 		{"a INT, c INT NOT NULL DEFAULT (a + 1)", "1,10,11; 3,50,51"},
 	} {
 		base := steps("CREATE TABLE t (id INT PRIMARY KEY, b INT, "+c.declarations+")", "INSERT INTO t (id, a, b) VALUES (1, 10, 20)")
-		forked{one: steps(dropB), other: steps(newRowOfB), rows: c.rows}.check(t, server, base...)
+		forked{one: steps(dropB), other: steps(newRowOfB), flag: bIsGone, rows: c.rows}.check(t, server, base...)
 		forked{one: steps(dropB), other: steps(newRowOfB, dropB), rows: c.rows}.check(t, server, base...)
 		forked{one: steps("UPDATE t SET a = b", dropB), other: steps(newRowOfB), clash: "'--column=t.b=a'"}.check(t, server, base...)
 	}
-	forked{one: steps(dropB), other: steps("INSERT INTO t VALUES (3, NULL, 60, 4)"), rows: "3,NULL,4"}.
+	forked{one: steps(dropB), other: steps("INSERT INTO t VALUES (3, NULL, 60, 4)"), flag: bIsGone, rows: "3,NULL,4"}.
 		check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT NOT NULL DEFAULT (a + 1))")
 }
 

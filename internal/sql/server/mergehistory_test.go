@@ -192,11 +192,12 @@ func TestAPushedCommitCannotHideADropFromMerges(t *testing.T) {
 	assert.NoError(t, push(f.edit("ALTER TABLE prices RENAME COLUMN note TO memo"), beyond), "as an earlier release wrote it")
 }
 
-func TestACopyIsFoundAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
+// endingInRoutine gives the branch edit a new row, and runs a migration whose last two commits are stored as routine.
+func endingInRoutine(t *testing.T, migration ...string) testClient {
 	ctx, node := t.Context(), newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
-	c.must("CALL dolt_branch('edit')", "INSERT INTO `db/edit`.t VALUES (3, 30)", "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = v",
-		"ALTER TABLE t DROP v", "ALTER TABLE t RENAME COLUMN tmp TO v", "ALTER TABLE t RENAME COLUMN v TO w")
+	c.must("CALL dolt_branch('edit')", "INSERT INTO `db/edit`.t VALUES (3, 30)")
+	c.must(migration...)
 	refs, _ := remotetest.Refs(t, node, "db")
 	view, err := node.Read(ctx, repo.Need{})
 	require.NoError(t, err)
@@ -213,8 +214,21 @@ func TestACopyIsFoundAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
 		}
 		return map[string]chunk.Addr{"refs/heads/old": asRoutine(refs["refs/heads/main"], 2).Addr}
 	})
-	c.must("USE `db/old`", "CALL dolt_merge('edit')")
+	c.must("USE `db/old`")
+	return c
+}
+
+func TestACopyLosesNoValueAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
+	c := endingInRoutine(t, "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = v",
+		"ALTER TABLE t DROP v", "ALTER TABLE t RENAME COLUMN tmp TO v", "ALTER TABLE t RENAME COLUMN v TO w")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "'--column=t.v=w'")
+	c.must("CALL dolt_merge('edit', '--column=t.v=w')")
 	c.expect("SELECT w FROM t ORDER BY id", "10; 20; 30")
+}
+
+func TestATypeIsFoundAmongCommitsThatAreStoredAsRoutine(t *testing.T) {
+	c := endingInRoutine(t, "ALTER TABLE t MODIFY v DECIMAL(6, 2)", "ALTER TABLE t MODIFY v VARCHAR(9)")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "one side set v")
 }
 
 func TestAColdPreviewDoesNotWaitForEachCommit(t *testing.T) {

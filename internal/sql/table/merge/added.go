@@ -3,7 +3,6 @@ package merge
 import (
 	"errors"
 	"regexp"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -30,28 +29,32 @@ func hasVaryingDefault(c *layout.Column) bool {
 // isRequired picks the columns that an INSERT must give. An ENUM is one too: its first member is no default that anyone chose.
 func isRequired(c *layout.Column) bool { return c.Default == "" && !c.Nullable && !c.Generated }
 
-// startLayout gives the columns that a side has added, or added again, the defaults that they had then. One that no longer
-// suits the table leaves the present default.
-func (r *rowMerger) startLayout(ctx *sql.Context, l *layout.Layout, k kinship) (*layout.Layout, error) {
+// startLayout gives the columns that a side has added, or added again, the defaults that they had then. It lists those of
+// which that is not known, or no longer suits the table. They start as NULL.
+func (r *rowMerger) startLayout(ctx *sql.Context, l *layout.Layout, k kinship) (_ *layout.Layout, unknown []int, _ error) {
 	for i, life := range k.columns {
-		isNew := life.born && (k.sources[i] < 0 || slices.Contains(k.replaced, i))
-		if c := &l.Columns[i]; !isNew || c.Generated || life.start == startOf(c) {
+		if c := &l.Columns[i]; !life.born || !k.isGained(i) || c.Generated || life.start == startOf(c) {
 			continue
 		}
 		earlier, err := withStart(l, i, life.start)
-		if err != nil {
-			return nil, err
+		if err == nil && (life.start == UnknownStart || !r.suitsDefault(ctx, earlier, i)) {
+			earlier, err = withStart(l, i, nullDefault)
+			unknown = append(unknown, i)
 		}
-		coder := coding.NewCoder(earlier, r.name, &r.root.Storage)
-		rules, unsuitable := coder.LoadRules(ctx)
-		if unsuitable == nil && rules.Inputs[i] == nil {
-			_, unsuitable = coder.Default(ctx, i, make(sql.Row, len(l.Columns)))
-		}
-		if unsuitable == nil {
-			l = earlier
+		if l = earlier; err != nil {
+			return nil, nil, err
 		}
 	}
-	return l, ctx.Err()
+	return l, unknown, ctx.Err()
+}
+
+func (r *rowMerger) suitsDefault(ctx *sql.Context, l *layout.Layout, at int) bool {
+	coder := coding.NewCoder(l, r.name, &r.root.Storage)
+	rules, err := coder.LoadRules(ctx)
+	if err == nil && rules.Inputs[at] == nil {
+		_, err = coder.Default(ctx, at, make(sql.Row, len(l.Columns)))
+	}
+	return err == nil
 }
 
 func withStart(l *layout.Layout, position int, start string) (*layout.Layout, error) {
@@ -68,14 +71,17 @@ func withStart(l *layout.Layout, position int, start string) (*layout.Layout, er
 // leaves it. That is what the migration would have given any other row, unless it was only there until the column was filled.
 func (r *rowMerger) freshLayout(ctx *sql.Context, side *table.Contents, k *kinship) (*layout.Layout, error) {
 	l := side.Layout
-	start, err := r.startLayout(ctx, l, *k)
+	start, _, err := r.startLayout(ctx, l, *k)
 	for i := 0; i < len(k.columns) && err == nil; i++ {
 		first := &start.Columns[i]
 		if k.sources[i] >= 0 || !isRequired(&l.Columns[i]) || first.Default == "" || hasVaryingDefault(first) {
 			continue
 		}
-		var isKept bool
-		if isKept, err = keepsAnyRow(ctx, r.root, k.columns[i].bornInto, side); isKept {
+		isKept := first.Default == firstValueOf(&l.Columns[i]) // which an INSERT still gets
+		if !isKept {
+			isKept, err = keepsAnyRow(ctx, r.root, k.columns[i].bornInto, side)
+		}
+		if isKept {
 			isKept, err = r.keepsStart(ctx, side, coding.NewCoder(start, r.name, &r.root.Storage), i)
 		}
 		if isKept && err == nil {
@@ -128,9 +134,9 @@ func (r *rowMerger) coderOf(l *layout.Layout) *coding.Coder {
 }
 
 func (r *rowMerger) findStart(ctx *sql.Context) error {
-	start, err := r.startLayout(ctx, r.ours.Layout, r.byUs)
+	start, unknown, err := r.startLayout(ctx, r.ours.Layout, r.byUs)
 	if err == nil {
-		r.start = r.coderOf(start)
+		r.start, r.unstarted = r.coderOf(start), unknown
 	}
 	return err
 }

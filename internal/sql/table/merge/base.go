@@ -30,11 +30,11 @@ func (t *trio) joinReplacements() (stale []int) {
 		for _, k := range []*kinship{&t.byUs, &t.byThem} {
 			own := slices.Index(k.sources, source)
 			k.replaced = slices.DeleteFunc(k.replaced, func(at int) bool { return at == own })
-			if isAlike && !column.Place.InKey {
+			if isAlike {
 				k.sources[own] = -1
 			}
 		}
-		if !isAlike && !column.Place.InKey && !column.Generated {
+		if !isAlike && !column.Generated {
 			stale = append(stale, source)
 		}
 	}
@@ -45,18 +45,17 @@ func (t *trio) joinReplacements() (stale []int) {
 func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
 	if stale != nil {
 		r.standIn = findStandIn(r.base, r.ours, r.theirs)
-		hidden := r.newHiddenEdits()
+		hidden := r.newHiddenEdits(stale, nil)
 		err = r.rewriteBase(ctx, r.base.Layout, func(to *coding.Coder, row layout.Row) (layout.Row, error) {
 			cleared, err := withDefaults(ctx, to, row, stale)
 			if err != nil {
 				return cleared, err
 			}
-			return cleared, hidden.refuseInStale(ctx, to, stale, row, cleared)
+			return hidden.review(ctx, to, row, cleared)
 		})
 	}
 	if err == nil && r.theirs.Layout.ID != r.base.Layout.ID {
 		err = r.migrateBase(ctx)
-		r.byUs.unplaced, r.byThem.unplaced = nil, nil // their rows have none of the lost columns
 	}
 	if err == nil && r.bothPassed {
 		err = r.forgetOldRows(ctx)
@@ -66,25 +65,10 @@ func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
 
 // migrateBase is for sides that have changed the schema alike.
 func (r *rowMerger) migrateBase(ctx *sql.Context) error {
-	ours, ourErr := r.startLayout(ctx, r.ours.Layout, r.byUs)
-	theirs, theirErr := r.startLayout(ctx, r.theirs.Layout, r.byThem)
-	isExtended := extends(r.base.Layout, r.theirs.Layout)
-	switch err := cmp.Or(ourErr, theirErr); {
-	case err != nil:
-		return err
-	case ours.ID != theirs.ID && !isExtended:
-		return errRewritten
-	case ours.ID != theirs.ID || isExtended && extends(r.base.Layout, theirs):
+	theirs, unstarted, err := r.sharedStart(ctx)
+	if err != nil || unstarted == nil && extends(r.base.Layout, r.theirs.Layout) && extends(r.base.Layout, theirs) {
 		r.byUs.columns, r.byThem.columns = nil, nil
-		return nil
-	}
-	var err error
-	for i := range theirs.Columns {
-		if hasVaryingDefault(&theirs.Columns[i]) { // so each side has written values of its own
-			if theirs, err = withStart(theirs, i, nullDefault); err != nil {
-				return err
-			}
-		}
+		return err
 	}
 	from, start := coding.NewCoder(r.base.Layout, r.name, &r.root.Storage), coding.NewCoder(theirs, r.name, &r.root.Storage)
 	narrowed := slices.DeleteFunc(table.AllColumns(theirs), func(i int) bool {
@@ -92,7 +76,7 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 		return was < 0 || theirs.Columns[i].Generated || !losesValues(&from.Layout.Columns[was], &theirs.Columns[i])
 	})
 	r.standIn = findStandIn(r.ours, r.ours, r.theirs) // the base is to have their layout
-	hidden := r.newHiddenEdits()
+	hidden := r.newHiddenEdits(r.lostByBoth(), unstarted)
 	err = r.rewriteBase(ctx, r.theirs.Layout, func(to *coding.Coder, row layout.Row) (layout.Row, error) {
 		var migrated layout.Row
 		values, err := convertValues(ctx, from, start, row, nil)
@@ -104,13 +88,33 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 		} else if err == nil && len(narrowed) > 0 {
 			err = r.refuseRoundedEdits(ctx, from, to, narrowed, row, migrated)
 		}
-		if err == nil {
-			err = hidden.refuseInMigrated(ctx, to, row, migrated)
+		if err != nil {
+			return migrated, err
 		}
-		return migrated, err
+		return hidden.review(ctx, to, row, migrated)
 	})
 	r.byUs.columns, r.byThem.columns = nil, nil
 	return err
+}
+
+// sharedStart is the startLayout of theirs. But a column that both sides have added, and in which their rows are not known
+// to have begun with the same values, starts as NULL. It also gives the tags of those.
+func (r *rowMerger) sharedStart(ctx *sql.Context) (_ *layout.Layout, unstarted []uint64, _ error) {
+	ours, ourUnknown, ourErr := r.startLayout(ctx, r.ours.Layout, r.byUs)
+	theirs, theirUnknown, theirErr := r.startLayout(ctx, r.theirs.Layout, r.byThem)
+	err := cmp.Or(ourErr, theirErr)
+	for i := 0; err == nil && i < len(theirs.Columns); i++ {
+		first, own := &theirs.Columns[i], sameColumn(theirs, i, ours)
+		if own < 0 || sameColumn(theirs, i, r.base.Layout) >= 0 {
+			continue
+		}
+		if hasVaryingDefault(first) || startOf(first) != startOf(&ours.Columns[own]) ||
+			slices.Contains(ourUnknown, own) || slices.Contains(theirUnknown, i) {
+			unstarted = append(unstarted, first.Tag)
+			theirs, err = withStart(theirs, i, nullDefault)
+		}
+	}
+	return theirs, unstarted, err
 }
 
 // refuseRoundedEdits takes a row of the base before and after its migration. A value that this has rounded may be one
@@ -152,7 +156,7 @@ func roundedAmong(ctx *sql.Context, from, to *coding.Coder, columns []int, row, 
 	}
 	for _, i := range columns {
 		was := sameColumn(to.Layout, i, from.Layout)
-		back, misfit := table.ModifiedValue(ctx, values[i], &to.Layout.Columns[i], &from.Layout.Columns[was])
+		back, misfit := modified(ctx, values[i], &to.Layout.Columns[i], &from.Layout.Columns[was])
 		if misfit != nil || !coding.IsSameValue(ctx, old[was], back) {
 			rounded = append(rounded, i)
 		}

@@ -16,16 +16,17 @@ import (
 // baseRows finds a side's version of the rows of the base.
 type baseRows struct {
 	*rowMerger
-	base, side *table.Contents
-	from, to   *coding.Coder
+	side     *table.Contents
+	by       standIn
+	from, to *coding.Coder
 	// keepsKeys says that a row has the same stored key in both.
 	keepsKeys bool
 }
 
-func (r *rowMerger) newBaseRows(side *table.Contents) baseRows {
+func (r *rowMerger) newBaseRows(side *table.Contents, by standIn) baseRows {
 	from, to := r.base.Layout, side.Layout
 	return baseRows{
-		rowMerger: r, base: r.base, side: side, keepsKeys: !from.Keyless && ordersAlike(from, to),
+		rowMerger: r, side: side, by: by, keepsKeys: !from.Keyless && ordersAlike(from, to),
 		from: coding.NewCoder(from, r.name, &r.root.Storage), to: coding.NewCoder(to, r.name, &r.root.Storage),
 	}
 }
@@ -43,7 +44,7 @@ func (b *baseRows) find(ctx *sql.Context, row layout.Row) (layout.Row, error) {
 			return layout.Row{}, misfit
 		}
 	}
-	if found, named, err := b.namesakeBy(ctx, b.to, b.side, row); named || err != nil {
+	if found, named, err := b.namesakeBy(ctx, b.by, b.to, b.side, row); named || err != nil {
 		return found, err
 	}
 	return b.side.Maps[0].Find(ctx, &b.root.Storage, b.side.Layout.Primary, row.Key)
@@ -72,10 +73,12 @@ func (c cell) value(ctx *sql.Context) (any, error) {
 	return values[c.at], nil
 }
 
-// holds reports whether a stored cell has what a copy of another would give it.
+// holds reports whether a stored cell has what a copy of another would give it. Its row may be gone.
 func (c cell) holds(ctx *sql.Context, original cell) (bool, error) {
 	is, was := c.column(), original.column()
-	if !was.Virtual {
+	if !c.row.Exists() {
+		return false, nil
+	} else if !was.Virtual {
 		a, b := c.row.At(is.Place), original.row.At(was.Place)
 		if a == nil || b == nil {
 			return a == nil && b == nil, nil
@@ -88,6 +91,6 @@ func (c cell) holds(ctx *sql.Context, original cell) (bool, error) {
 	if err := cmp.Or(ownErr, otherErr); err != nil {
 		return false, err
 	}
-	copied, misfit := table.ModifiedValue(ctx, other, was, is)
+	copied, misfit := modified(ctx, other, was, is)
 	return misfit == nil && coding.IsSameValue(ctx, copied, own), ctx.Err()
 }

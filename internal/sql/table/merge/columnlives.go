@@ -28,15 +28,12 @@ type columnLives struct {
 
 type columnLife struct {
 	// tag is the one that the column had at the start of the way, or else when it was born on it.
-	tag    uint64
-	born   bool
-	bornAt int
+	tag  uint64
+	born bool
 	// names has all that it was seen with, in lower case. The last is its present one.
 	names []string
-	// standsFor has the first tags of the columns at the start that it counts as: itself, and those that it is a copy of.
-	standsFor []uint64
-	// copyings are the steps by which it has come to count as others.
-	copyings []copying
+	// retypings has the changes of its type, the oldest first.
+	retypings []retyping
 	// first is its definition when it was first seen.
 	first *layout.Column
 	// start is the default that the rows got when it was born.
@@ -53,28 +50,24 @@ type columnLife struct {
 
 type buriedColumn struct {
 	columnLife
-	droppedAt int
 	// undone says that it went because its addition was reverted.
 	undone bool
 	// before is the last version of the table that had it, at that position.
 	before   *table.Contents
 	position int
-	// beside has the lives of all the columns of before.
-	beside []columnLife
-	// hasCopy says that another column counts as this one, and mayBeRenamed that it went in a commit which does not tell
-	// whether a new column is its copy.
-	hasCopy, mayBeRenamed bool
 	// lookalike says that a new column has made the table what it was before, so that its bytes prove nothing.
 	lookalike bool
+	// awaited says that it went when its table was made anew, and that this has had no rows since.
+	awaited bool
 }
 
 func (c *columnLife) name() string { return c.names[len(c.names)-1] }
 
-// isNew reports whether the column counts as none that the start of the way had.
-func (c *columnLife) isNew() bool { return len(c.standsFor) == 0 }
-
 // nullDefault is the start of a nullable column without a default. That of a required one is empty.
 const nullDefault = "NULL"
+
+// UnknownStart is the Text of an origin of the kind Began that does not tell the first default.
+const UnknownStart = "?"
 
 func startOf(c *layout.Column) string {
 	if c.Generated || c.Default == "" && c.Nullable {
@@ -83,10 +76,11 @@ func startOf(c *layout.Column) string {
 	return c.Default
 }
 
-// firstValueOf is startOf for a column that is being added. The rows then get the first member of a required ENUM.
+// firstValueOf is startOf for a column that is being added. The rows then get the first member of a required ENUM,
+// which is in brackets, unlike a default that was declared.
 func firstValueOf(c *layout.Column) string {
 	if enum, isEnum := c.Codec.Type.(sql.EnumType); isEnum && isRequired(c) {
-		return quoteText(enum.Values()[0])
+		return "(" + quoteText(enum.Values()[0]) + ")"
 	}
 	return startOf(c)
 }
@@ -95,20 +89,14 @@ func quoteText(text string) string {
 	return "'" + strings.NewReplacer("'", "''", `\`, `\\`).Replace(text) + "'"
 }
 
-func newColumnLife(c *layout.Column, born bool, time int) columnLife {
-	life := columnLife{tag: c.Tag, born: born, first: c, names: []string{strings.ToLower(c.Name)}, start: firstValueOf(c)}
-	if born {
-		life.bornAt = time
-	} else {
-		life.standsFor = []uint64{c.Tag}
-	}
-	return life
+func newColumnLife(c *layout.Column, born bool) columnLife {
+	return columnLife{tag: c.Tag, born: born, first: c, names: []string{strings.ToLower(c.Name)}, start: firstValueOf(c)}
 }
 
-func newColumnLives(contents *table.Contents, born bool, time int) columnLives {
+func newColumnLives(contents *table.Contents, born bool) columnLives {
 	lives := columnLives{table: contents}
 	for i := range contents.Layout.Columns {
-		lives.columns = append(lives.columns, newColumnLife(&contents.Layout.Columns[i], born, time))
+		lives.columns = append(lives.columns, newColumnLife(&contents.Layout.Columns[i], born))
 	}
 	return lives
 }
@@ -131,7 +119,7 @@ func pairColumns(old, later *layout.Layout, recreated bool, origins []Origin) []
 	for _, o := range origins {
 		switch at := later.ColumnByName(o.Column); {
 		case at < 0:
-		case o.Kind == AddedAgain:
+		case o.Kind == AddedAgain || o.Kind == CopiedInexactly:
 			sources[at] = -1
 		case o.Kind == Continues:
 			source := old.ColumnByName(o.Text)
@@ -159,7 +147,7 @@ func passesTag(old, later *layout.Layout) bool {
 }
 
 // recreate is become for a table that was made anew.
-func (l *columnLives) recreate(later *table.Contents, keepsTags bool, time int, leg Leg) {
+func (l *columnLives) recreate(later *table.Contents, keepsTags bool, leg Leg) {
 	sources := pairColumns(l.table.Layout, later.Layout, !keepsTags, leg.Origins)
 	for i := range sources { // a column that was brought back is not its namesake, even if this way has never lost it
 		_, isBroughtBack := leg.says(BroughtBack, &later.Layout.Columns[i])
@@ -167,49 +155,52 @@ func (l *columnLives) recreate(later *table.Contents, keepsTags bool, time int, 
 			sources[i] = -1
 		}
 	}
-	l.become(later, sources, time, leg)
+	known := len(l.buried)
+	l.become(later, sources, leg)
 	l.justFilled = later.Count > 0
-	for i := range l.buried {
-		if b := &l.buried[i]; b.droppedAt == time {
-			b.mayBeRenamed = slices.Contains(sources, -1)
-		}
+	for i := known; i < len(l.buried); i++ {
+		l.buried[i].awaited = later.Count == 0
 	}
 }
 
+// awaited finds the column that a new one continues by its name, or gives -1. Some tools load a table by creating it
+// with a few columns, and adding the others before the rows.
+func (l *columnLives) awaited(column *layout.Column) int {
+	return slices.IndexFunc(l.buried, func(b buriedColumn) bool { return b.awaited && strings.EqualFold(b.name(), column.Name) })
+}
+
 // become takes the next version of the table, with the result of pairColumns.
-func (l *columnLives) become(later *table.Contents, sources []int, time int, leg Leg) {
+func (l *columnLives) become(later *table.Contents, sources []int, leg Leg) {
 	next := make([]columnLife, len(sources))
 	for i := range next {
 		column := &later.Layout.Columns[i]
-		birth := l.birthOf(column, time, leg)
-		if at := l.revived(column, later, sources[i] < 0, leg); at >= 0 {
-			next[i], sources[i] = l.buried[at].columnLife, -1
+		at := l.revived(column, later, sources[i] < 0, leg)
+		if at < 0 && sources[i] < 0 {
+			at = l.awaited(column)
+		}
+		switch birth := l.birthOf(column, leg); {
+		case at >= 0:
+			b := l.buried[at]
+			next[i], sources[i] = b.columnLife, -1
+			next[i].retype(&b.before.Layout.Columns[b.position], column, leg)
 			l.buried = slices.Delete(l.buried, at, at+1)
-		} else if sources[i] >= 0 {
+		case sources[i] >= 0:
 			next[i] = l.columns[sources[i]]
-		} else {
+			next[i].retype(&l.table.Layout.Columns[sources[i]], column, leg)
+		default:
 			next[i] = birth
 		}
-		if _, isInexact := leg.says(CopiedInexactly, column); isInexact && sources[i] >= 0 {
-			next[i].copyings = append(slices.Clip(next[i].copyings), copying{standsFor: next[i].standsFor})
+		if name := strings.ToLower(column.Name); name != next[i].name() {
+			next[i].names = append(slices.Clip(next[i].names), name)
 		}
 	}
 	for i := range l.buried {
 		b := &l.buried[i]
-		b.lookalike = b.lookalike || table.SameContents(b.before, later)
+		b.lookalike, b.awaited = b.lookalike || table.SameContents(b.before, later), b.awaited && later.Count == 0
 	}
 	for i, column := range l.columns {
 		if !slices.Contains(sources, i) {
-			heir := later.Layout.ColumnByName(l.table.Layout.Columns[i].Name)
-			mayBeCopied := heir >= 0 && next[heir].born && next[heir].bornAt == time && leg.leavesOpen(&later.Layout.Columns[heir])
-			l.buried = append(l.buried, buriedColumn{
-				columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i, beside: l.columns, mayBeRenamed: mayBeCopied,
-			})
-		}
-	}
-	for i := range next {
-		if name := strings.ToLower(later.Layout.Columns[i].Name); name != next[i].name() {
-			l.rename(&next[i], name, leg)
+			l.buried = append(l.buried, buriedColumn{columnLife: column, undone: leg.Undoes, before: l.table, position: i})
 		}
 	}
 	l.justFilled = l.table.Count == 0 && later.Count > 0
@@ -217,8 +208,8 @@ func (l *columnLives) become(later *table.Contents, sources []int, time int, leg
 }
 
 // birthOf gives the life that a column begins, if it is new.
-func (l *columnLives) birthOf(column *layout.Column, time int, leg Leg) columnLife {
-	life := newColumnLife(column, true, time)
+func (l *columnLives) birthOf(column *layout.Column, leg Leg) columnLife {
+	life := newColumnLife(column, true)
 	life.cause, life.bornInto = Leg{Step: leg.Step, Undoes: leg.Undoes}, l.table
 	for _, o := range leg.passingNames {
 		if o.Kind == WasCalled && strings.EqualFold(o.Column, column.Name) {
@@ -238,7 +229,7 @@ func (l *columnLives) birthOf(column *layout.Column, time int, leg Leg) columnLi
 		}
 	}
 	for _, b := range l.buried {
-		if b.isNew() && b.name() == life.name() {
+		if b.born && b.name() == life.name() {
 			life.again++
 		}
 	}
@@ -290,64 +281,6 @@ func (l *columnLives) buriedWith(tag uint64) (found []int) {
 
 func (b *buriedColumn) lastTag() uint64 { return b.before.Layout.Columns[b.position].Tag }
 
-// rename makes a column count as a dropped one whose name it takes, if the two stood side by side. A revert only gives
-// it back its own.
-func (l *columnLives) rename(c *columnLife, name string, leg Leg) {
-	if c.names = append(slices.Clip(c.names), name); leg.Undoes {
-		return
-	}
-	for at, b := range slices.Backward(l.buried) {
-		if b.mayHaveCopyIn(c) && b.hadName(name) {
-			l.buried[at].bequeath(c)
-			return
-		}
-	}
-}
-
-// bequeath makes a column count as this one.
-func (b *buriedColumn) bequeath(c *columnLife) {
-	at := slices.IndexFunc(b.beside, func(then columnLife) bool { return then.tag == c.tag && then.bornAt == c.bornAt })
-	c.copyings = slices.Concat(c.copyings, b.copyings, []copying{{b.standsFor, b.before, b.position, at}})
-	c.standsFor, c.start, b.hasCopy = slices.Concat(c.standsFor, b.standsFor), b.start, true
-}
-
-func (b *buriedColumn) hadName(name string) bool {
-	return b.name() == name || !b.born && b.names[0] == name
-}
-
-func (b *buriedColumn) mayHaveCopyIn(c *columnLife) bool { return !b.hasCopy && c.bornAt < b.droppedAt }
-
-func (b *buriedColumn) stoodBeside(c columnLife) bool {
-	return !b.isNew() && c.born && c.bornAt < b.droppedAt
-}
-
-func (b *buriedColumn) stoodBesideNew(c columnLife) bool { return c.isNew() && b.stoodBeside(c) }
-
-func (b *buriedColumn) isCopiedIn(c columnLife) bool {
-	return c.born && !b.isNew() && slices.Contains(c.standsFor, b.standsFor[0])
-}
-
 func (c *columnLife) sharesName(other *columnLife) bool {
 	return slices.ContainsFunc(c.names, func(name string) bool { return slices.Contains(other.names, name) })
-}
-
-// mayHideCopy reports whether a column that was renamed and dropped may have had the name of a new one between two legs.
-func (l *columnLives) mayHideCopy() bool {
-	return slices.ContainsFunc(l.buried, func(b buriedColumn) bool {
-		mayBeMissed := func(c columnLife) bool { return b.stoodBeside(c) && !slices.Contains(b.names, c.names[0]) }
-		return len(b.names) > 1 && (slices.ContainsFunc(l.columns, mayBeMissed) ||
-			slices.ContainsFunc(l.buried, func(other buriedColumn) bool { return mayBeMissed(other.columnLife) }))
-	})
-}
-
-// renamesPossibleCopy takes a version that is any number of commits later.
-func (l *columnLives) renamesPossibleCopy(later *table.Contents, sources []int) bool {
-	for i, source := range sources {
-		name := strings.ToLower(later.Layout.Columns[i].Name)
-		isMissed := func(b buriedColumn) bool { return b.mayHaveCopyIn(&l.columns[source]) && !b.hadName(name) }
-		if source >= 0 && l.columns[source].born && l.columns[source].name() != name && slices.ContainsFunc(l.buried, isMissed) {
-			return true
-		}
-	}
-	return false
 }

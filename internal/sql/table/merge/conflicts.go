@@ -67,7 +67,9 @@ func (r *rowMerger) winner() Side {
 func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row) (ours, won layout.Row, err error) {
 	r.trial.noteConflict()
 	added := theirs
-	if base, theirs, err = r.convertBoth(ctx, base, theirs); err != nil {
+	if err := r.refuseHollowWin(ctx, base, theirs); err != nil {
+		return ours, won, err
+	} else if base, theirs, err = r.convertBoth(ctx, base, theirs); err != nil {
 		return ours, won, err
 	}
 	ours, identified, err := r.findOurs(ctx, base, theirs)
@@ -88,7 +90,7 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row) (ours, won
 		if err = r.refuseValuesIn(ctx, slices.Concat(r.byUs.emptied, r.byUs.replaced), base, lost, won, ""); isConflict(err) {
 			err = errDoubtedNewRow
 		} else if err == nil { // the winner has never had the row, so it has no say in whether that stays
-			err = r.refuseUnplaced(ctx, base, added)
+			err = r.refuseLostValues(ctx, r.lost, base, added)
 		}
 	}
 	switch {

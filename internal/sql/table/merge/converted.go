@@ -3,10 +3,13 @@ package merge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -16,15 +19,10 @@ import (
 
 // convertChange restates a change in the layout of ours, unless that would lose a value.
 func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	if coder := r.coders[r.theirs.Layout]; coder != nil && theirs.Exists() {
-		if base.Exists() {
-			err = r.refuseDroppedEdit(ctx, coder, base, theirs)
-		} else {
-			err = r.refuseDoubtfulLoss(theirs)
+	if coder := r.coders[r.theirs.Layout]; coder != nil && theirs.Exists() && base.Exists() {
+		if err := r.refuseDroppedEdit(ctx, coder, base, theirs); err != nil {
+			return base, theirs, err
 		}
-	}
-	if err != nil {
-		return base, theirs, err
 	}
 	return r.convertBoth(ctx, base, theirs)
 }
@@ -34,22 +32,7 @@ func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coding.Coder, bas
 		if same, err := coder.Same(ctx, i, base, theirs); err != nil {
 			return err
 		} else if !same && !column.Generated && sameColumn(r.theirs.Layout, i, r.ours.Layout) < 0 {
-			advice, err := r.adviseOnEdit(ctx, i, base)
-			return cmp.Or(err, error(rowClash("one side changed "+column.Name+" and the other dropped that column"+advice)))
-		}
-	}
-	return nil
-}
-
-// refuseDoubtfulLoss takes a new row. It may lose its value in a dropped column, but not in one that may live on.
-func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
-	l := r.theirs.Layout
-	hasValue := func(at int) bool { return at >= 0 && !l.Columns[at].Generated && theirs.At(l.Columns[at].Place) != nil }
-	for _, column := range r.byUs.doubtful {
-		namesake := r.ours.Layout.ColumnByName(l.Columns[column.at].Name)
-		isSucceeded := hasValue(column.heir) || namesake >= 0 && hasValue(sameColumn(r.ours.Layout, namesake, l))
-		if hasValue(column.at) && !isSucceeded {
-			return lostValueClash(&l.Columns[column.at], r.advice[l.Columns[column.at].Tag])
+			return rowClash("one side changed " + column.Name + " and the other dropped that column" + r.advice[column.Tag])
 		}
 	}
 	return nil
@@ -109,7 +92,7 @@ func convertValues(ctx *sql.Context, from, to *coding.Coder, row layout.Row, add
 	var missing, widened []int
 	for i := range to.Layout.Columns {
 		is, position := &to.Layout.Columns[i], sameColumn(to.Layout, i, from.Layout)
-		if position < 0 || is.Generated && !table.HasSameFormula(*is, from.Layout.Columns[position]) {
+		if position < 0 || is.Generated && !keepsFormula(from.Layout, position, to.Layout, i) {
 			if added == nil || is.Generated {
 				missing = append(missing, i)
 			}
@@ -118,7 +101,7 @@ func convertValues(ctx *sql.Context, from, to *coding.Coder, row layout.Row, add
 		values[i] = old[position]
 		if was := &from.Layout.Columns[position]; was.SQLType != is.SQLType && !layout.Widens(was.Codec.Type, is.Codec.Type) {
 			widened = append(widened, i)
-			if values[i], err = table.ModifiedValue(ctx, values[i], was, is); err != nil {
+			if values[i], err = modified(ctx, values[i], was, is); err != nil {
 				return nil, err
 			}
 		}
@@ -129,33 +112,43 @@ func convertValues(ctx *sql.Context, from, to *coding.Coder, row layout.Row, add
 	return values, to.Compute(ctx, values, missing)
 }
 
+// keepsFormula takes a column in two layouts. The same text reads other columns once a name has passed to another.
+func keepsFormula(from *layout.Layout, was int, to *layout.Layout, is int) bool {
+	return table.HasSameFormula(from.Columns[was], to.Columns[is]) &&
+		!slices.ContainsFunc(layout.ColumnsIn(to.Columns[is].Default), func(input string) bool {
+			at := to.ColumnByName(input)
+			return at >= 0 && sameColumn(to, at, from) != from.ColumnByName(input)
+		})
+}
+
+// modified is a value after its column has got another type. A TIMESTAMP goes as an instant, since the session's zone
+// may show two alike.
+func modified(ctx *sql.Context, value any, from, to *layout.Column) (any, error) {
+	wall, isTime := value.(time.Time)
+	if !isTime || !types.IsTimestampType(from.Codec.Type) || !types.IsTimestampType(to.Codec.Type) {
+		return table.ModifiedValue(ctx, value, from, to)
+	}
+	view := calendar.ViewOf(ctx)
+	value, err := table.ModifiedValue(ctx.WithContext(calendar.WithView(ctx.Context, nil)), view.Instant(wall), from, to)
+	if instant, isTime := value.(time.Time); isTime {
+		value = view.Show(instant)
+	}
+	return value, err
+}
+
 // refuseOldValues takes a row's versions in our layout. Neither side may give a value to a column that the other has replaced.
 func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) error {
 	const replaced = "dropped that column and added one of the same name"
 	const emptied = "emptied that column in one commit, which may have dropped it and added it again, or may have brought back an earlier one"
-	const copied = "replaced that column by one that did not have exactly its values"
-	var emptiedByUs, copiedByUs, emptiedByThem, copiedByThem []int
-	for _, at := range r.byUs.emptied {
-		if slices.Contains(r.byUs.inexact, at) {
-			copiedByUs = append(copiedByUs, at)
-		} else {
-			emptiedByUs = append(emptiedByUs, at)
-		}
-	}
+	var emptiedByThem []int
 	for _, at := range r.byThem.emptied {
-		switch own := sameColumn(r.theirs.Layout, at, r.ours.Layout); {
-		case own < 0 || slices.Contains(r.byUs.replaced, own):
-		case slices.Contains(r.byThem.inexact, at):
-			copiedByThem = append(copiedByThem, own)
-		default:
+		if own := sameColumn(r.theirs.Layout, at, r.ours.Layout); own >= 0 && !slices.Contains(r.byUs.replaced, own) {
 			emptiedByThem = append(emptiedByThem, own)
 		}
 	}
 	return cmp.Or(
 		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.replaced, base, theirs, ours, replaced)),
-		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, emptiedByUs, base, theirs, ours, emptied)),
-		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, copiedByUs, base, theirs, ours, copied)),
-		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, copiedByThem, base, ours, theirs, copied)),
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.emptied, base, theirs, ours, emptied)),
 		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, emptiedByThem, base, ours, theirs, emptied)))
 }
 

@@ -1,8 +1,8 @@
 package merge
 
 import (
-	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/zeebo/xxh3"
@@ -10,7 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
-	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -44,6 +43,11 @@ func isCopy(ctx *sql.Context, r *table.Root, contents, of *table.Contents, byNam
 	return a == b, cmp.Or(errA, errB)
 }
 
+// hasNamesOf reports whether a layout has a namesake of each column that holds values in another.
+func hasNamesOf(l, other *layout.Layout) bool {
+	return !slices.ContainsFunc(other.Columns, func(c layout.Column) bool { return !c.Generated && l.ColumnByName(c.Name) < 0 })
+}
+
 // digest sums up some columns of all rows, whatever the order of the rows and wherever their large values are.
 func digest(ctx *sql.Context, r *table.Root, contents *table.Contents, columns []int) (sum uint64, _ error) {
 	rows, err := contents.Maps[0].Tree(ctx, &r.Storage, contents.Layout.Primary)
@@ -68,35 +72,4 @@ func digest(ctx *sql.Context, r *table.Root, contents *table.Contents, columns [
 		return nil
 	})
 	return sum, err
-}
-
-// holdsCopy reports whether the column with a tag has the values of the one at a position, which are not all NULL.
-func holdsCopy(ctx *sql.Context, r *table.Root, contents *table.Contents, position int, tag uint64) (hasValue bool, _ error) {
-	l, other := contents.Layout, contents.Layout.ColumnByTag(tag)
-	rows, err := contents.Maps[0].Tree(ctx, &r.Storage, l.Primary)
-	if err != nil || other < 0 || other == position {
-		return false, err
-	}
-	coder := coding.NewCoder(l, "", &r.Storage)
-	was, is := &l.Columns[position], &l.Columns[other]
-	areStoredAlike := was.SQLType == is.SQLType && !was.Virtual && !is.Virtual
-	err = table.EachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
-		if areStoredAlike && bytes.Equal(row.At(was.Place), row.At(is.Place)) {
-			hasValue = hasValue || row.At(was.Place) != nil
-			return ctx.Err()
-		}
-		values, err := coder.Decode(ctx, row)
-		if err != nil {
-			return err
-		}
-		hasValue = hasValue || values[position] != nil
-		if copied, err := table.ModifiedValue(ctx, values[position], was, is); err != nil || !coding.IsSameValue(ctx, copied, values[other]) {
-			return errAnotherTable
-		}
-		return ctx.Err()
-	})
-	if isConflict(err) {
-		return false, nil
-	}
-	return hasValue, err
 }

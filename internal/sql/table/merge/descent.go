@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Way leads from the root value of a commit to that of a descendant. Between its legs, every table keeps its name and
@@ -46,8 +47,6 @@ type descent struct {
 	tables map[string][]*tableLife
 	// departed has, for each name, the last table that gave it up.
 	departed map[string]departure
-	// time counts the legs.
-	time int
 }
 
 type departure struct {
@@ -78,8 +77,8 @@ type tableLife struct {
 	isUnknown bool
 	// firstRows is the version with which such a table was first filled.
 	firstRows *table.Contents
-	// needsAllRenames says that columns got other names or tags between two legs, and that it matters by which steps.
-	needsAllRenames bool
+	// needsAllSteps says that columns got other names, tags or types between two legs, and that it matters by which steps.
+	needsAllSteps bool
 	// aside is the table that made way for a successor, and anew says that this one began empty in its place.
 	aside *tableLife
 	anew  bool
@@ -134,8 +133,9 @@ func (d *descent) livesOf(ctx context.Context, name string, now *table.Contents)
 			recreated := !table.ShareTag(l.table.Layout, now.Layout)
 			l.passed = l.passed || recreated
 			sources := pairColumns(l.table.Layout, now.Layout, recreated, nil)
-			l.needsAllRenames = l.needsAllRenames || recreated || mayBeReload(l.table.Layout, now.Layout) || l.renamesPossibleCopy(now, sources)
-			l.become(now, sources, d.time, Leg{})
+			l.needsAllSteps = l.needsAllSteps || recreated || mayBeReload(l.table.Layout, now.Layout) ||
+				changesColumn(l.table.Layout, now.Layout, func(was, is *layout.Column) bool { return !keepsOrRefuses(was, is) })
+			l.become(now, sources, Leg{})
 		}
 		l.table = now
 	}
@@ -144,7 +144,7 @@ func (d *descent) livesOf(ctx context.Context, name string, now *table.Contents)
 }
 
 func (d *descent) newLife(id tableID, contents *table.Contents) *tableLife {
-	return &tableLife{id: id, name: id.name, names: []string{id.name}, columnLives: newColumnLives(contents, id.born, d.time)}
+	return &tableLife{id: id, name: id.name, names: []string{id.name}, columnLives: newColumnLives(contents, id.born)}
 }
 
 func (l *tableLife) clone() *tableLife {
@@ -188,7 +188,6 @@ func (d *descent) take(ctx *sql.Context, leg Leg) error {
 			d.departed[name] = departure{lives, old}
 		}
 	}
-	d.time++
 	var arrivals []arrival
 	for _, name := range slices.Sorted(maps.Keys(is)) {
 		a := d.arrivalOf(name, is[name], sources)
@@ -253,7 +252,7 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 	for _, l := range a.others {
 		l.noteStranger(a.table, leg)
 		returns := a.wasVacant && a.source == ""
-		l.recreate(a.table, returns && l.returnsWithTags(a.table, leg), d.time, leg)
+		l.recreate(a.table, returns && l.returnsWithTags(a.table, leg), leg)
 	}
 	lives := slices.Concat(a.own, a.others)
 	if len(lives) == 0 || lives[0].displaced {
@@ -270,7 +269,7 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 			if err != nil {
 				return err
 			}
-			l.passed, l.firstRows = !copied, cmp.Or(l.firstRows, a.table)
+			l.passed, l.firstRows = !copied || !hasNamesOf(a.table.Layout, l.model.Layout), cmp.Or(l.firstRows, a.table)
 		}
 	}
 	d.tables[a.name] = lives
@@ -303,11 +302,11 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 	for _, l := range a.own {
 		if l.unsure = l.unsure || unsure; !recreated {
 			sources := pairColumns(old.Layout, a.table.Layout, false, leg.Origins)
-			l.become(a.table, sources, d.time, leg)
+			l.become(a.table, sources, leg)
 			continue
 		}
 		l.noteStranger(a.table, leg)
-		l.recreate(a.table, false, d.time, leg)
+		l.recreate(a.table, false, leg)
 		if !l.passed && (stated || len(leg.Origins) == 0) {
 			l.passed, l.model, l.anew = true, old, false
 		}

@@ -196,26 +196,24 @@ func (d *divergence) migrationOf(ctx *sql.Context, side *table.Contents, k *kins
 			m.obstacle = disagreement("column %s must first be dropped on both", old.Name)
 		}
 	}
-	start, startErr := d.startLayout(ctx, l, *k)
+	start, unknown, startErr := d.startLayout(ctx, l, *k)
 	fresh, freshErr := d.freshLayout(ctx, side, k)
 	if err := cmp.Or(startErr, freshErr); err != nil {
 		return m, err
 	}
 	for i, c := range l.Columns {
-		first, isShared := &start.Columns[i], other.ColumnByTag(c.Tag) >= 0
-		switch {
-		case k.sources[i] >= 0 || c.Generated:
-		case isShared && hasVaryingDefault(first): // so each side has written values of its own
-			m.starts[c.Tag] = nullDefault
-		case !isShared && isRequired(&fresh.Columns[i]):
-			m.starts[c.Tag], m.isExact = nullDefault, m.isExact && startOf(first) == nullDefault
+		switch first := &start.Columns[i]; {
+		case k.sources[i] >= 0 || c.Generated || other.ColumnByTag(c.Tag) >= 0:
+		case isRequired(&fresh.Columns[i]):
+			m.starts[c.Tag], m.isExact = nullDefault, m.isExact && startOf(first) == nullDefault && !slices.Contains(unknown, i)
 			if first.Default != "" && !hasVaryingDefault(first) && len(layout.ColumnsIn(first.Default)) == 0 {
 				value, err := coding.NewCoder(start, d.name, &d.root.Storage).Default(ctx, i, make(sql.Row, len(l.Columns)))
 				if m.placeholders[c.Tag] = value; err != nil {
 					return m, err
 				}
 			}
-		case isShared || startOf(first) == startOf(&fresh.Columns[i]) && !hasVaryingDefault(first) && len(layout.ColumnsIn(first.Default)) == 0:
+		case startOf(first) == startOf(&fresh.Columns[i]) && !slices.Contains(unknown, i) &&
+			!hasVaryingDefault(first) && len(layout.ColumnsIn(first.Default)) == 0:
 			m.starts[c.Tag] = startOf(first)
 		default:
 			m.obstacle = disagreement("column %s must first be added on both, since its default is not one constant", c.Name)
@@ -302,7 +300,16 @@ func (d *divergence) withStoredTags(stored trio) (*layout.Layout, error) {
 // migrate runs the migration of theirs on the base and on ours.
 func (d *divergence) migrate(ctx *sql.Context, m migration) error {
 	if d.base.Layout.Keyless && d.standIn == nil && !keepsColumns(d.base.Layout, d.theirs.Layout) {
-		return errInconvertible
+		return errKeylessDrop
+	}
+	start, unstarted, err := d.sharedStart(ctx)
+	if err != nil {
+		return err
+	}
+	for i, c := range start.Columns {
+		if d.byThem.sources[i] < 0 && !c.Generated && d.ours.Layout.ColumnByTag(c.Tag) >= 0 {
+			m.starts[c.Tag] = startOf(&c)
+		}
 	}
 	common, commonErr := buildMerged(d.commonSchema())
 	own, ownErr := buildMerged(d.ourSchema(m))
@@ -310,8 +317,8 @@ func (d *divergence) migrate(ctx *sql.Context, m migration) error {
 		return err
 	}
 	base, baseErr := d.restated(ctx, d.base, common, m)
-	if baseErr == nil {
-		baseErr = d.refuseHiddenEdits(ctx, common, m)
+	if hidden := d.newHiddenEdits(d.lostByBoth(), unstarted); baseErr == nil && hidden.arePossible() && d.shape == nil {
+		base, baseErr = d.reviewedBase(ctx, hidden, common, m)
 	}
 	if baseErr != nil {
 		return baseErr
@@ -323,6 +330,7 @@ func (d *divergence) migrate(ctx *sql.Context, m migration) error {
 	}
 	d.byUs, d.byThem = d.byUs.carriedOver(d.base.Layout, d.ours.Layout, common, own), kinship{}
 	d.base, d.ours, d.theirs, d.placeholders = base, ours, theirs, m.placeholders
+	clear(d.lastRows)
 	return nil
 }
 
@@ -381,26 +389,22 @@ func (d *divergence) restated(
 	return restater{d.root, d.name}.restate(ctx, contents, to, fill)
 }
 
-// refuseHiddenEdits is for the columns that both sides have lost.
-func (d *divergence) refuseHiddenEdits(ctx *sql.Context, common *layout.Layout, m migration) error {
-	if keepsColumns(d.base.Layout, common) || d.shape != nil {
-		return nil
-	}
+// reviewedBase is restated, for a base in which an edit may hide.
+func (d *divergence) reviewedBase(ctx *sql.Context, hidden hiddenEdits, common *layout.Layout, m migration) (*table.Contents, error) {
 	fill, err := m.filling(d.base.Layout, common)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	from, to, hidden := coding.NewCoder(d.base.Layout, d.name, &d.root.Storage), coding.NewCoder(fill, d.name, &d.root.Storage), d.newHiddenEdits()
-	return d.root.EachRow(ctx, d.base, func(row layout.Row) error {
-		values, err := convertValues(ctx, from, to, row, nil)
-		if err != nil {
-			return err
+	from, defaults := coding.NewCoder(d.base.Layout, d.name, &d.root.Storage), coding.NewCoder(fill, d.name, &d.root.Storage)
+	return restater{d.root, d.name}.mapRows(ctx, d.base, common, func(to *coding.Coder, row layout.Row) (migrated layout.Row, _ error) {
+		values, err := convertValues(ctx, from, defaults, row, nil)
+		if err == nil {
+			migrated, err = to.EncodeUnchecked(ctx, values, layout.Row{})
 		}
-		migrated, err := to.EncodeUnchecked(ctx, values, layout.Row{})
 		if err != nil {
-			return err
+			return migrated, err
 		}
-		return hidden.refuseInMigrated(ctx, to, row, migrated)
+		return hidden.review(ctx, to, row, migrated)
 	})
 }
 
@@ -413,19 +417,11 @@ func (k *kinship) carriedOver(base, side, newBase, newSide *layout.Layout) (next
 		}
 		next.sources, next.columns = append(next.sources, sameColumn(newSide, i, newBase)), append(next.columns, life)
 	}
-	moved := func(positions []int) (kept []int) {
-		for _, old := range positions {
-			if at := sameColumn(base, old, newBase); at >= 0 {
-				kept = append(kept, at)
-			}
-		}
-		return kept
-	}
-	next.unplaced, next.stated = moved(k.unplaced), moved(k.stated)
-	for _, column := range k.doubtful {
-		for _, at := range moved([]int{column.at}) {
-			next.doubtful = append(next.doubtful, doubtfulColumn{at, -1})
+	for _, source := range k.stated {
+		if at := sameColumn(base, source, newBase); at >= 0 {
+			next.stated = append(next.stated, at)
 		}
 	}
+	next.lastWith = k.lastWith
 	return next
 }

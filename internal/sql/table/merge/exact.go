@@ -66,11 +66,11 @@ func convertExactly(ctx *sql.Context, value any, from, to *layout.Column, identi
 	if value == nil {
 		return nil, true
 	}
-	converted, err := table.ModifiedValue(ctx, value, from, to)
+	converted, err := modified(ctx, value, from, to)
 	if err != nil {
 		return nil, false
 	}
-	back, err := table.ModifiedValue(ctx, converted, to, from)
+	back, err := modified(ctx, converted, to, from)
 	return converted, err == nil && (coding.IsSameValue(ctx, value, back) || !identifies && isRespelling(value, back, to.Codec.Type))
 }
 
@@ -98,8 +98,7 @@ func (r *rowMerger) mayNarrow() bool {
 	}
 	for i := range base.Columns {
 		at := sameColumn(base, i, ours)
-		if at >= 0 && losesValues(&base.Columns[i], &ours.Columns[at]) &&
-			(k.isGained(at) || slices.Contains(k.emptied, at) || k.columns[at].born && !k.columns[at].isNew()) {
+		if at >= 0 && losesValues(&base.Columns[i], &ours.Columns[at]) && slices.Contains(k.emptied, at) {
 			return false
 		}
 	}

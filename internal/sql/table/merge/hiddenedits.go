@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -11,96 +12,137 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// A row of the base gets the default in a column that a side has gained. If that column began as a copy, a side that has
-// set it to its default seems to have left the row alone, and any change of the other side would beat that edit.
+// Once a row of the base has a side's columns, that side may seem to have left it alone, and any change of the other would
+// beat an edit. The edit may have been in a column that the side has lost since, or have given a new column the very
+// value that the base's row gets there.
 
-// hiddenEdits is for sides that have both lost a column.
+// hiddenEdits is for sides that have both changed the columns.
 type hiddenEdits struct {
 	*rowMerger
-	// sides has ours, and then theirs.
-	sides [2]*backfills
+	// rows has ours, and then theirs.
+	rows [2]baseRows
+	// gone has the positions of the base's columns that both have lost.
+	gone []int
+	// unstarted has the tags of the new columns of which it is not known what the rows began with.
+	unstarted []uint64
 }
 
-func (r *rowMerger) newHiddenEdits() hiddenEdits {
-	return hiddenEdits{r, [2]*backfills{r.newBackfills(r.ours, &r.byUs), r.newBackfills(r.theirs, &r.byThem)}}
+func (r *rowMerger) newHiddenEdits(gone []int, unstarted []uint64) hiddenEdits {
+	return hiddenEdits{r, [2]baseRows{r.newBaseRows(r.ours, r.standIn), r.newBaseRows(r.theirs, r.standIn)}, gone, unstarted}
 }
 
-// refuseInMigrated takes a row of the base, and the same with the columns of theirs.
-func (h hiddenEdits) refuseInMigrated(ctx *sql.Context, to *coding.Coder, row, migrated layout.Row) error {
-	homeIn := func(side *table.Contents, at int) cell {
-		return cell{to, sameColumn(side.Layout, at, to.Layout), migrated}
+// lostByBoth lists columns of the base.
+func (t *trio) lostByBoth() []int {
+	theirs := t.byThem.lost(t.base.Layout)
+	return slices.DeleteFunc(t.byUs.lost(t.base.Layout), func(source int) bool { return !slices.Contains(theirs, source) })
+}
+
+func (h hiddenEdits) arePossible() bool { return len(h.gone)+len(h.unstarted) > 0 }
+
+// review takes a row of the base, and what that is to become. It looks at each cell that just one side has so, and returns
+// the row against which the sides are to be merged.
+func (h hiddenEdits) review(ctx *sql.Context, to *coding.Coder, row, migrated layout.Row) (layout.Row, error) {
+	if !h.arePossible() {
+		return migrated, nil
 	}
-	for _, source := range h.byUs.unplaced {
-		for _, at := range h.possibleHomes() {
-			if err := h.refuse(ctx, row, source, homeIn(h.ours, at), h.advice[h.base.Layout.Columns[source].Tag]); err != nil {
-				return err
+	ours, ourErr := h.rows[0].find(ctx, row)
+	theirs, theirErr := h.rows[1].find(ctx, row)
+	if err := cmp.Or(ourErr, theirErr); err != nil || h.ours.Layout.ID == h.theirs.Layout.ID && table.SameRow(ours, theirs) {
+		return migrated, err
+	}
+	for at := range to.Layout.Columns {
+		start := cell{to, at, migrated}
+		cells := [2]cell{
+			{h.rows[0].to, sameColumn(to.Layout, at, h.ours.Layout), ours}, {h.rows[1].to, sameColumn(to.Layout, at, h.theirs.Layout), theirs},
+		}
+		if cells[0].at < 0 || cells[1].at < 0 || start.column().Generated {
+			continue
+		}
+		weKept, ourErr := cells[0].holds(ctx, start)
+		theyKept, theirErr := cells[1].holds(ctx, start)
+		err := cmp.Or(ourErr, theirErr)
+		if err == nil && weKept && !theyKept {
+			migrated, err = h.reviewCell(ctx, row, start, Ours, cells[1])
+		} else if err == nil && theyKept && !weKept {
+			migrated, err = h.reviewCell(ctx, row, start, Theirs, cells[0])
+		}
+		if err != nil {
+			return migrated, err
+		}
+	}
+	return migrated, nil
+}
+
+// reviewCell takes one that a side seems to have left alone, and the other side's, whose row may be gone.
+func (h hiddenEdits) reviewCell(ctx *sql.Context, row layout.Row, start cell, idle Side, other cell) (layout.Row, error) {
+	from, column := h.rows[0].from, start.column()
+	source, k := from.Layout.ColumnByTag(column.Tag), &h.byUs
+	if idle == Theirs {
+		k = &h.byThem
+	}
+	for _, gone := range h.gone {
+		lost := cell{from, gone, row}
+		mayHide, err := !lost.isNull() || !start.isNull(), error(nil)
+		if source >= 0 && !slices.Contains(h.gone, source) { // which is not new
+			if mayHide, err = h.editedBeforeLoss(ctx, k, gone, row); err == nil && !mayHide && !lost.isNull() {
+				mayHide, err = other.holds(ctx, lost)
 			}
 		}
-	}
-	for _, side := range h.sides {
-		missed, err := side.missedBy(ctx, row)
-		for i := 0; i < len(missed) && err == nil; i++ {
-			err = h.refuse(ctx, row, missed[i].lost, homeIn(side.rows.side, missed[i].home), h.adviseBackfills(missed[i:]))
+		if err != nil || mayHide {
+			return start.row, cmp.Or(err, error(rowClash(fmt.Sprintf("both sides dropped %s, which may live on in another column, and may differ in row %s%s",
+				lost.column().Name, h.root.DescribeRow(ctx, h.name, from.Layout, row), h.advice[lost.column().Tag]))))
 		}
+	}
+	switch winner := h.winner(); {
+	case !slices.Contains(h.unstarted, column.Tag) || winner != 0 && winner != idle:
+		return start.row, nil
+	case winner == idle && other.row.Exists() && other.column().SQLType == column.SQLType:
+		value, err := other.value(ctx)
 		if err != nil {
-			return err
+			return start.row, err
 		}
+		return withValue(ctx, start.coder, start.row, start.at, value) // so that the winner's looks like the edit
 	}
-	return nil
+	return start.row, rowClash(fmt.Sprintf("both sides added %s and differ there in row %s, and it is not known what that began with",
+		column.Name, h.root.DescribeRow(ctx, h.name, from.Layout, row)))
 }
 
-// refuseInStale takes a row of the base, and the same with the defaults of the columns that both sides have added again.
-func (h hiddenEdits) refuseInStale(ctx *sql.Context, to *coding.Coder, stale []int, row, cleared layout.Row) error {
-	for _, at := range stale {
-		lost := &h.base.Layout.Columns[at]
-		advice := h.adviceFor(lost, h.ours.Layout, sameColumn(h.base.Layout, at, h.ours.Layout), h.byUs.isGained)
-		if err := h.refuse(ctx, row, at, cell{to, at, cleared}, advice); err != nil {
-			return err
-		}
+// editedBeforeLoss takes a row of the base, and a column that a side has lost. It reports whether the last version of
+// the side with that column may have had another value there.
+func (r *rowMerger) editedBeforeLoss(ctx *sql.Context, k *kinship, source int, row layout.Row) (bool, error) {
+	last := k.lastWith[r.base.Layout.Columns[source].Tag]
+	if last == nil || r.base.Layout.Columns[source].Generated {
+		return false, nil
 	}
-	return nil
+	rows, known := r.lastRows[last]
+	if !known {
+		rows = r.newBaseRows(last.before, findStandIn(r.base, last.before, last.before))
+		r.lastRows[last] = rows
+	}
+	if l := last.before.Layout; !rows.keepsKeys && (!hasKeyOf(l, r.base.Layout) || !table.ShareTag(l, r.base.Layout)) {
+		return true, nil
+	}
+	own, err := rows.find(ctx, row)
+	if err != nil {
+		return false, err
+	}
+	kept, err := cell{rows.to, last.position, own}.holds(ctx, cell{rows.from, source, row})
+	return !kept, err
 }
 
-// refuse takes a row of the base, a column that it loses, and what it is to have in a possible home of that. If just one
-// side has the same there, the other must not have changed it, or deleted the row.
-func (h hiddenEdits) refuse(ctx *sql.Context, row layout.Row, source int, start cell, advice string) error {
-	lost := &h.base.Layout.Columns[source]
-	if start.at < 0 || h.ours.Layout.ColumnByTag(start.column().Tag) < 0 { // only one side has that home
-		return nil
-	} else if lost.SystemHidden || !lost.Generated && row.At(lost.Place) == nil && start.isNull() {
-		return nil
-	}
-	var looksUntouched [2]bool
-	for i, side := range h.sides {
-		own, err := side.rows.find(ctx, row)
-		if err == nil && own.Exists() {
-			at := sameColumn(start.coder.Layout, start.at, side.rows.to.Layout)
-			looksUntouched[i], err = cell{side.rows.to, at, own}.holds(ctx, start)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if looksUntouched[0] == looksUntouched[1] {
-		return nil
-	}
-	return rowClash(fmt.Sprintf("both sides dropped %s and may have put %s in its place, where they may differ in row %s%s",
-		lost.Name, start.column().Name, h.root.DescribeRow(ctx, h.name, h.base.Layout, row), advice))
-}
-
-// refuseDeleteOfHiddenEdit takes a row of the base that theirs has deleted and that ours seems to have left alone: as it
-// is stored, in our layout, and then without the values of the columns that ours has replaced.
-func (r *rowMerger) refuseDeleteOfHiddenEdit(ctx *sql.Context, stored, converted, cleared layout.Row) error {
+// refuseDeleteOfHiddenEdit takes a row as the base stores it, which theirs has deleted and ours seems to have left alone.
+func (r *rowMerger) refuseDeleteOfHiddenEdit(ctx *sql.Context, row layout.Row) error {
 	const deleted = "one side deleted it and the other may have changed it: "
-	if err := r.refuseUnplaced(ctx, layout.Row{}, stored); isConflict(err) {
-		return rowClash(deleted + err.Error())
-	} else if err != nil {
-		return err
+	if len(r.unstarted) > 0 {
+		return rowClash(deleted + "it is not known what " + r.ours.Layout.Columns[r.unstarted[0]].Name + " began with")
 	}
-	for _, at := range r.byUs.replaced {
-		column := &r.ours.Layout.Columns[at]
-		if same, err := r.writer.Coder.Same(ctx, at, converted, cleared); err != nil || !same {
-			return cmp.Or(err, error(rowClash(deleted+"it dropped "+column.Name+" and added one of the same name"+r.advice[column.Tag])))
+	if err := r.refuseLostValues(ctx, r.lost, layout.Row{}, row); isConflict(err) && len(r.gained) > 0 {
+		return rowClash(deleted + "it has lost a column and gained another" + r.adviceOnMoves)
+	}
+	for _, source := range r.lost {
+		old := &r.base.Layout.Columns[source]
+		if edited, err := r.editedBeforeLoss(ctx, &r.byUs, source, row); err != nil || edited {
+			return cmp.Or(err, error(rowClash(deleted+"it wrote to "+old.Name+" and dropped that column"+r.advice[old.Tag])))
 		}
 	}
 	return nil

@@ -24,6 +24,10 @@ type trio struct {
 	name, nameInFlags  string
 	base, ours, theirs *table.Contents
 	byUs, byThem       kinship
+	// advice ends the text of a clash over a column in doubt, which it has by its tag in the base. adviceOnMoves ends
+	// that of any clash which may come of a column's values having moved to a new one.
+	advice        map[uint64]string
+	adviceOnMoves string
 }
 
 func (t *trio) swap() { t.ours, t.theirs, t.byUs, t.byThem = t.theirs, t.ours, t.byThem, t.byUs }
@@ -63,7 +67,6 @@ func (t *trio) relate(ctx *sql.Context, base, ours, theirs named) error {
 		return err
 	}
 	t.byUs.replaced, t.byThem.replaced = heededReplacements(t.ours, t.byUs, t.byThem), heededReplacements(t.theirs, t.byThem, t.byUs)
-	t.doubtInexactCopies()
 	return nil
 }
 

@@ -20,6 +20,8 @@ import (
 var errUnpaired = errors.New("both sides changed it, and without a unique key it is not known which new row is its " +
 	"edit; undo the change on the side that is to lose")
 
+const errKeylessDrop rowClash = "one side dropped a column while the other changed the table, which has no unique key to pair its rows by"
+
 // standIn gives the position of the stand-in among the indexes of each side. It is nil if there is none.
 type standIn map[*table.Contents]int
 
@@ -56,17 +58,17 @@ func findStandIn(base, ours, theirs *table.Contents) standIn {
 // namesake finds the row of a side that has the same values in the stand-in as a row in that side's layout.
 // named is false if there is no stand-in.
 func (r *rowMerger) namesake(ctx *sql.Context, side *table.Contents, row layout.Row) (found layout.Row, named bool, _ error) {
-	return r.namesakeBy(ctx, cmp.Or(r.coders[side.Layout], r.writer.Coder), side, row)
+	return r.namesakeBy(ctx, r.standIn, cmp.Or(r.coders[side.Layout], r.writer.Coder), side, row)
 }
 
 // namesakeBy takes a coder of the side's layout.
 func (r *rowMerger) namesakeBy(
-	ctx *sql.Context, coder *coding.Coder, side *table.Contents, row layout.Row,
+	ctx *sql.Context, by standIn, coder *coding.Coder, side *table.Contents, row layout.Row,
 ) (found layout.Row, named bool, _ error) {
-	if r.standIn == nil {
+	if by == nil {
 		return found, false, nil
 	}
-	at := r.standIn[side]
+	at := by[side]
 	index := side.Layout.Indexes[at]
 	key, err := coder.IndexKey(ctx, index, row, nil)
 	if err != nil {
@@ -167,7 +169,7 @@ func (r *rowMerger) rewrittenTwice(ctx *sql.Context) (bool, error) {
 	if err := cmp.Or(beforeErr, afterErr); err != nil || after > before || after == 0 {
 		return after > before, err
 	}
-	whole, trial := *r.merger, rowMerger{trio: r.trio}
+	whole, trial := *r.merger, rowMerger{trio: r.trio, lastRows: map[*buriedColumn]baseRows{}}
 	whole.shape, trial.merger = nil, &whole
 	if _, err := trial.retag(); err != nil {
 		return false, err

@@ -28,7 +28,8 @@ type Lineage struct {
 	renamed       map[string]string
 }
 
-// Ways gives those from a common ancestor to the base and to the side. With inFull, no column is renamed between legs.
+// Ways gives those from a common ancestor to the base and to the side. With inFull, no column is renamed between legs,
+// or gets a type that changes its values.
 type Ways func(ctx *sql.Context, inFull bool) (behind, ahead Way, err error)
 
 // NewLineage calls ways at most twice.
@@ -70,9 +71,7 @@ func (l *Lineage) livesOf(ctx *sql.Context, store table.Store, base, side named)
 	}
 	onBase, baseErr := l.behind.livesOf(ctx, base.name, base.Contents)
 	onSide, sideErr := l.ahead.livesOf(ctx, side.name, side.Contents)
-	needsAll := slices.ContainsFunc(slices.Concat(onBase, onSide), func(life *tableLife) bool {
-		return life.needsAllRenames || life.mayHideCopy()
-	})
+	needsAll := slices.ContainsFunc(slices.Concat(onBase, onSide), func(life *tableLife) bool { return life.needsAllSteps })
 	if err := cmp.Or(baseErr, sideErr); err != nil || l.inFull || !needsAll {
 		return onBase, onSide, err
 	}
@@ -195,17 +194,13 @@ type kinship struct {
 	replaced []int
 	// emptied lists those that one commit may have replaced, or else has only set to their defaults or brought back.
 	emptied []int
-	// doubtful lists the base's columns that the side lacks, but may have under another name.
-	doubtful []doubtfulColumn
-	// inexact lists the side's columns that count as their sources through a copy that had other values.
-	inexact []int
-	// unplaced lists the base's columns whose values have no sure home, and stated those of which a Pairing has spoken.
-	unplaced, stated []int
+	// stated lists the base's columns of which a Pairing has spoken.
+	stated []int
+	// lastWith has the base's columns that the side has dropped, by their tags in the base.
+	lastWith map[uint64]*buriedColumn
 	// passed, displaced, unsure, isUnknown and firstRows are as in tableLife. isUnknown implies passed and unsure.
 	passed, displaced, unsure, isUnknown bool
 	firstRows                            *table.Contents
-	// isCopiedTwice says that the columns cannot be paired, since a copy that took a column's name is gone or has a rival.
-	isCopiedTwice bool
 	// names has all that the table has had on the two ways.
 	names []string
 	// fleeting has the names of the columns that the side has added and lost again.
@@ -213,9 +208,6 @@ type kinship struct {
 	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
 	laterName string
 }
-
-// doubtfulColumn has positions in the base. heir is that of the column which took its name after its drop, or -1.
-type doubtfulColumn struct{ at, heir int }
 
 func (l *Lineage) relate(ctx *sql.Context, store table.Store, base, side named) (k kinship, _ error) {
 	l.mu.Lock()
@@ -248,9 +240,6 @@ func (l *Lineage) relate(ctx *sql.Context, store table.Store, base, side named) 
 	k.isUnknown = was.isUnknown || is.isUnknown || l.mayRetell && (was.id.born || is.id.born)
 	k.passed, k.unsure, k.firstRows = k.passed || k.isUnknown, was.unsure || is.unsure || k.isUnknown, is.firstRows
 	k.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.names, is.names))))
-	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
-		return k, err
-	}
 	k.pair(was, is, isRelated, l.waysOverlap)
 	for i, source := range k.sources {
 		if l.mayRetell && source >= 0 && is.columns[i].born && was.columns[source].born {
@@ -259,53 +248,11 @@ func (l *Lineage) relate(ctx *sql.Context, store table.Store, base, side named) 
 	}
 	k.fleeting = slices.Clone(is.fleeting)
 	for _, gone := range is.buried {
-		if gone.isNew() {
+		if gone.born {
 			k.fleeting = append(k.fleeting, gone.names...)
 		}
 	}
-	behind, behindErr := l.behind.lostCopy(ctx, was)
-	ahead, aheadErr := l.ahead.lostCopy(ctx, is)
-	k.isCopiedTwice = behind || ahead
-	return k, cmp.Or(behindErr, aheadErr)
-}
-
-// lostCopy reports whether a copy under a dropped column's name has been dropped too, or lost its standing to another column.
-func (d *descent) lostCopy(ctx *sql.Context, l *tableLife) (bool, error) {
-	if !slices.ContainsFunc(l.columns, func(c columnLife) bool { return c.born }) {
-		return false, nil
-	}
-	for i, old := range l.buried {
-		candidates := slices.DeleteFunc(slices.Clone(l.columns), old.isCopiedIn)
-		for _, later := range l.buried[i+1:] {
-			candidates = append(candidates, later.columnLife)
-		}
-		for _, later := range candidates {
-			if !old.stoodBeside(later) || !slices.Contains(old.names, later.names[0]) {
-				continue
-			}
-			if isCopy, err := holdsCopy(ctx, d.start, old.before, old.position, later.tag); isCopy || err != nil {
-				return isCopy, err
-			}
-		}
-	}
-	return false, nil
-}
-
-// findCopies makes a column count as a dropped one whose name it took before the drop, if it then had all its values.
-func (d *descent) findCopies(ctx *sql.Context, l *tableLife) error {
-	for i := range l.buried {
-		b := &l.buried[i]
-		at := slices.IndexFunc(l.columns, func(c columnLife) bool { return b.stoodBesideNew(c) && c.sharesName(&b.columnLife) })
-		if at < 0 || slices.ContainsFunc(l.columns, b.isCopiedIn) {
-			continue
-		}
-		if isCopy, err := holdsCopy(ctx, d.start, b.before, b.position, l.columns[at].tag); err != nil {
-			return err
-		} else if isCopy {
-			b.bequeath(&l.columns[at])
-		}
-	}
-	return nil
+	return k, nil
 }
 
 func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
@@ -325,51 +272,32 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 		pairBy(namesakes)
 		return
 	}
-	overlap := func(b, s *columnLife) bool {
-		return slices.ContainsFunc(b.standsFor, func(tag uint64) bool { return slices.Contains(s.standsFor, tag) })
-	}
 	bornAlike := func(b, s *columnLife) bool { return b.born && s.born && b.tag == s.tag }
 	// Columns that each way has gained are one if they came alike, as by a cherry-pick. Only if the ways overlap can an
 	// earlier one that the side dropped have been the base's own.
-	bothNew := func(b, s *columnLife) bool { return b.isNew() && s.isNew() && (!waysOverlap || s.again <= b.again) }
+	bothNew := func(b, s *columnLife) bool { return b.born && s.born && (!waysOverlap || s.again <= b.again) }
 	pairBy(func(b, s *columnLife) bool { return !b.born && !s.born && b.tag == s.tag })
-	pairBy(func(b, s *columnLife) bool { return (b.born || s.born) && len(s.standsFor) == 1 && overlap(b, s) })
-	pairBy(func(b, s *columnLife) bool { return (b.born || s.born) && overlap(b, s) })
 	pairBy(func(b, s *columnLife) bool {
 		return bothNew(b, s) && bornAlike(b, s) && (slices.Contains(b.names, s.name()) || slices.Contains(s.names, b.name()))
 	})
-	pairBy(func(b, s *columnLife) bool {
-		return namesakes(b, s) && (bothNew(b, s) || bornAlike(b, s) && b.isNew() != s.isNew())
-	})
+	pairBy(func(b, s *columnLife) bool { return namesakes(b, s) && bothNew(b, s) })
 	k.replaced = pairBy(namesakes)
-	for j := range was.columns {
-		b := &was.columns[j]
-		mayBeItsOriginal := func(old buriedColumn) bool {
-			return old.mayBeRenamed && b.born && old.droppedAt == b.bornAt &&
-				slices.ContainsFunc(is.columns, func(s columnLife) bool { return overlap(&old.columnLife, &s) })
-		}
-		switch {
-		case slices.Contains(k.sources, j):
-		case slices.ContainsFunc(was.buried, mayBeItsOriginal),
-			slices.ContainsFunc(is.buried, func(s buriedColumn) bool { return s.mayBeRenamed && overlap(b, &s.columnLife) }),
-			slices.ContainsFunc(is.columns, func(s columnLife) bool { return s.born && overlap(b, &s) || bothNew(b, &s) && bornAlike(b, &s) }):
-			k.doubtful = append(k.doubtful, doubtfulColumn{j, -1})
-		default:
-			if heir := slices.IndexFunc(is.columns, func(s columnLife) bool { return overlap(b, &s) }); heir >= 0 {
-				k.doubtful = append(k.doubtful, doubtfulColumn{j, k.sources[heir]})
-			}
+	k.lastWith = map[uint64]*buriedColumn{}
+	for i, gone := range is.buried {
+		if j := slices.IndexFunc(was.columns, func(b columnLife) bool { return b.born == gone.born && b.tag == gone.tag }); j >= 0 {
+			k.lastWith[was.table.Layout.Columns[j].Tag] = &is.buried[i]
 		}
 	}
 }
 
 // followsTags reports whether the tags of the two tables say all that the kinship says of their columns.
 func (k *kinship) followsTags(base, side *table.Contents) bool {
-	return k.sources == nil || k.replaced == nil && slices.Equal(k.sources, pairColumns(base.Layout, side.Layout, false, nil))
+	return k.sources == nil || len(k.replaced) == 0 && slices.Equal(k.sources, pairColumns(base.Layout, side.Layout, false, nil))
 }
 
 // isAsBefore reports whether a side has left a table alone.
 func (k *kinship) isAsBefore(base, side *table.Contents) bool {
-	return table.SameContents(side, base) && k.emptied == nil && !k.isUnknown && k.followsTags(base, side)
+	return table.SameContents(side, base) && len(k.emptied) == 0 && !k.isUnknown && k.followsTags(base, side)
 }
 
 // isStranger reports whether the side's table was created under another name than the base's, and renamed to its name.

@@ -267,7 +267,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 
 // mergeChanged merges a table that both sides have changed.
 func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
-	r := &rowMerger{trio: stored, counterTags: counterTagsOf(stored)}
+	r := &rowMerger{trio: stored, counterTags: counterTagsOf(stored), lastRows: map[*buriedColumn]baseRows{}}
 	if m.mode == MergeBranches && table.SameContents(r.ours, r.theirs) {
 		if twice, err := r.changedTwice(ctx); err != nil || !twice {
 			return err
@@ -285,13 +285,12 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 	}
 	if err := r.heedPairings(); err != nil {
 		return err
-	} else if clash := r.refuseUnpaired(); clash != nil {
+	}
+	r.advise()
+	if clash := cmp.Or(r.refuseUnpaired(), r.refuseNewKeys()); clash != nil {
 		return m.clash("table %s: %v", r.name, clash)
 	}
 	stale := r.joinReplacements()
-	r.byUs.findUnplaced()
-	r.byThem.findUnplaced()
-	r.advice = r.advise()
 	isRetagged, err := r.retag()
 	if err != nil {
 		return err
@@ -302,7 +301,7 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 	} else if errors.Is(err, errDiverged) {
 		err, isRetagged = (&divergence{rowMerger: r}).merge(ctx, stored, stale), false
 	}
-	if errors.Is(err, errInconvertible) && len(r.advice) > 0 {
+	if (errors.Is(err, errInconvertible) || errors.Is(err, errKeylessDrop)) && len(r.advice) > 0 {
 		return m.clash("table %s: %v%s", r.name, err, r.advice[slices.Min(slices.Collect(maps.Keys(r.advice)))])
 	} else if err != nil || !isRetagged {
 		return m.clashOrFail(r.name, err)

@@ -60,11 +60,10 @@ func (m mixedRow) mergeCell(ctx *sql.Context, at int, values sql.Row) error {
 		return err
 	}
 	if column.OnUpdate != "" && types.IsTime(column.Codec.Type) && values[at] != nil && theirs != nil {
-		order, err := column.Codec.Type.Compare(ctx, values[at], theirs)
-		if order < 0 {
+		if column.Order.Compare(m.our.At(column.Place), m.their.At(column.Place)) < 0 { // as stored, which is in UTC
 			values[at] = theirs
 		}
-		return err
+		return nil
 	}
 	if m.was.Exists() && !doubtedByUs && !doubtedByThem {
 		if document, err := m.mergeDocument(ctx, column); document != nil || err != nil {
@@ -77,7 +76,7 @@ func (m mixedRow) mergeCell(ctx *sql.Context, at int, values sql.Row) error {
 		values[at] = theirs
 	case m.winner == Ours:
 	case m.was.Exists():
-		return rowClash("both sides changed " + column.Name)
+		return rowClash("both sides changed " + column.Name + m.adviceOnMoves)
 	default:
 		return rowClash("both sides added it, with different values of " + column.Name)
 	}

@@ -41,7 +41,7 @@ const (
 	DroppedWithTag
 	// MayBeAddedAgain says that one commit of Dolt's has left the signs of that. It is no part of a Leg.
 	MayBeAddedAgain
-	// CopiedInexactly says that it continues a column only through a copy that had other values.
+	// CopiedInexactly follows Continues in the commits of earlier releases, and means what AddedAgain does.
 	CopiedInexactly
 	// WasCalled gives an earlier name of a new column in Text. The oldest comes first.
 	WasCalled
@@ -204,7 +204,7 @@ func (b Branches) brought(
 	}
 	t.base = onBase.Contents
 	if t.byThem, err = b.ToTheirs.relateForMerge(ctx, store, onBase, named{theirName, t.theirs}); err != nil ||
-		t.Layout.ID == t.ours.Layout.ID && t.byThem.followsTags(t.base, t.theirs) && t.byThem.inexact == nil {
+		t.Layout.ID == t.ours.Layout.ID && t.byThem.followsTags(t.base, t.theirs) {
 		return t, err
 	}
 	t.byUs, err = b.ToOurs.relateForMerge(ctx, store, onBase, t.ours)
@@ -267,9 +267,6 @@ func (t *broughtTable) columnOrigins() (origins []Origin) {
 			say(AddedAgain, "", nil)
 		case source >= 0 && (source != assumed[i] || isAmbiguous && source != i):
 			say(Continues, old.Columns[source].Name, nil)
-		}
-		if source >= 0 && slices.Contains(t.byThem.inexact, theirs) && !slices.Contains(t.byUs.inexact, source) {
-			say(CopiedInexactly, "", nil)
 		}
 		if source < 0 && theirs >= 0 && t.byThem.columns[theirs].born {
 			life := &t.byThem.columns[theirs]

@@ -129,13 +129,12 @@ func (t *trio) sidesInDoubt(p Pairing, areAlike bool) (byUs, byThem bool, _ erro
 // surelyKeeps takes a position in the base.
 func (k *kinship) surelyKeeps(source int) bool {
 	at := slices.Index(k.sources, source)
-	return at >= 0 && !k.isGained(at) && !slices.Contains(k.emptied, at) && !k.unsure && !k.isCopiedTwice
+	return at >= 0 && !k.isGained(at) && !slices.Contains(k.emptied, at) && !k.unsure
 }
 
 // changesColumns reports whether a side has, or may have, other columns than the base.
 func (k *kinship) changesColumns(base, side *layout.Layout) bool {
-	return !hasSameNames(base, side) || !slices.Equal(k.sources, table.AllColumns(base)) || len(k.replaced)+len(k.inexact) > 0 ||
-		k.unsure || k.isCopiedTwice
+	return !hasSameNames(base, side) || !slices.Equal(k.sources, table.AllColumns(base)) || len(k.replaced) > 0 || k.unsure
 }
 
 // heed takes one pairing. If both sides have the new type, no edit is converted, so that type may be narrower.
@@ -161,93 +160,87 @@ func (k *kinship) heed(p Pairing, base, side *layout.Layout, isOnBothSides bool)
 		k.sources[guessed] = -1
 	}
 	if at >= 0 {
-		if ousted := k.sources[at]; ousted >= 0 {
-			k.unplaced = append(k.unplaced, ousted)
-		}
 		k.sources[at] = source
 	}
-	for _, positions := range []*[]int{&k.replaced, &k.emptied, &k.inexact} {
+	for _, positions := range []*[]int{&k.replaced, &k.emptied} {
 		*positions = slices.DeleteFunc(*positions, func(i int) bool { return i == guessed || i == at })
 	}
-	k.doubtful = slices.DeleteFunc(k.doubtful, func(c doubtfulColumn) bool { return c.at == source })
-	k.unplaced = slices.DeleteFunc(k.unplaced, func(i int) bool { return i == source })
 	k.stated = append(k.stated, source)
 	return nil
 }
 
-// maxAdvised bounds the new columns that one clash offers for an old one.
+// maxAdvised bounds the columns that one clash speaks of, and those that it offers for each.
 const maxAdvised = 4
 
-// advise gives, by the base's tags, the words that name the flag for each column in doubt.
-func (t *trio) advise() map[uint64]string {
-	advice := map[uint64]string{}
+// advise finds the words that name the flag for each column in doubt.
+func (t *trio) advise() {
+	base, advised := t.base.Layout, 0
+	t.advice = map[uint64]string{}
 	for k, side := range t.sides {
-		for source := range k.baseColumns {
-			guessed := slices.Index(k.sources, source)
-			isDoubtful := slices.ContainsFunc(k.doubtful, func(c doubtfulColumn) bool { return c.at == source })
-			if !isDoubtful && !slices.Contains(k.unplaced, source) && !slices.Contains(slices.Concat(k.replaced, k.emptied), guessed) {
+		inDoubt, homes := k.lost(base), k.gained(side.Layout)
+		for _, at := range k.emptied {
+			inDoubt = append(inDoubt, k.sources[at])
+		}
+		for _, source := range inDoubt {
+			old := &base.Columns[source]
+			if t.advice[old.Tag] != "" {
 				continue
 			}
-			old := &t.base.Layout.Columns[source]
-			advice[old.Tag] = t.adviceFor(old, side.Layout, guessed, k.isGained)
+			t.advice[old.Tag] = t.adviceFor(old, side.Layout, slices.Index(k.sources, source), homes)
+			if advised++; len(homes) > 0 && advised <= maxAdvised {
+				t.adviceOnMoves += t.advice[old.Tag]
+			}
 		}
 	}
-	return advice
 }
 
-// adviceFor offers the guessed successor of a column, if that is not -1, and its other possible homes in a side.
-func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, guessed int, mayBeHome func(at int) bool) string {
-	var flags []string
-	for at, column := range side.Columns {
-		isFit := !column.Generated && !losesValues(old, &column)
-		if isFit && (at == guessed || mayBeHome(at) && len(flags) < maxAdvised) {
-			flags = append(flags, Pairing{t.nameInFlags, old.Name, column.Name}.String()+" if it lives on there, or ")
+// adviceFor offers the likeliest first: the namesake of a column, unless that is -1, the side's new columns, that it is
+// gone, and then the older columns.
+func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, namesake int, gained []int) string {
+	var offers []string
+	offer := func(positions ...int) {
+		for _, at := range positions {
+			if len(offers) > maxAdvised || at < 0 || side.Columns[at].Generated || losesValues(old, &side.Columns[at]) {
+				continue
+			}
+			text := Pairing{t.nameInFlags, old.Name, side.Columns[at].Name}.String() + " if it lives on there"
+			if !slices.Contains(offers, text) {
+				offers = append(offers, text)
+			}
 		}
 	}
-	return fmt.Sprintf(" (give %s%v if it is gone)", strings.Join(flags, ""), Pairing{t.nameInFlags, old.Name, ""})
+	offer(namesake)
+	offer(gained...)
+	offers = append(offers, Pairing{t.nameInFlags, old.Name, ""}.String()+" if it is gone")
+	offer(slices.DeleteFunc(table.AllColumns(side), func(at int) bool { return side.Columns[at].Place.InKey })...)
+	return " (give " + strings.Join(offers, ", or ") + "; or run that migration on both sides)"
 }
 
-// refuseUnpaired is for a side whose columns cannot be paired at all, until the user has stated each one in doubt.
+// refuseUnpaired is for a side whose columns cannot be paired at all, until the user has stated each one. A key of one
+// column needs no word, since a table whose key is paired otherwise clashes anyway.
 func (t *trio) refuseUnpaired() error {
+	base := t.base.Layout
 	for k, side := range t.sides {
 		reason := "one commit either exchanged the names of its columns or loaded it anew"
-		if !k.unsure && !k.isCopiedTwice {
-			continue
-		} else if k.isUnknown {
+		if k.isUnknown {
 			reason = "history does not tell how one side came by it"
-		} else if !k.unsure {
-			reason = "one side replaced a column by a copy, and dropped that too or gave the old name to another"
 		}
 		var flags []string
-		for _, source := range k.inDoubt(t.base.Layout) {
+		for source, old := range base.Columns {
+			isSoleKey := len(base.Columns) > 1 && !base.Keyless && slices.Equal(base.Primary.Declared, []int{source})
+			if !k.unsure || isSoleKey || old.SystemHidden || slices.Contains(k.stated, source) {
+				continue
+			}
 			// The guessed pairing is not offered, since that is what may cross columns.
-			offer := Pairing{t.nameInFlags, t.base.Layout.Columns[source].Name, "NEW"}
+			offer := Pairing{t.nameInFlags, old.Name, "NEW"}
 			if side.Layout.ColumnByName(offer.Old) >= 0 {
 				offer.New = offer.Old
 			}
-			if !slices.Contains(k.stated, source) {
-				flags = append(flags, offer.String())
-			}
+			flags = append(flags, offer.String())
 		}
 		if flags != nil {
 			return rowClash(reason + " (say what each column is called now, if it lives on, as in " + strings.Join(flags, ", ") + ")")
 		}
 	}
 	return nil
-}
-
-// inDoubt lists the base's columns that a side which is unsure, or isCopiedTwice, may have paired wrongly.
-// A key of one column is not among them, since a table whose key is paired otherwise clashes anyway.
-func (k *kinship) inDoubt(base *layout.Layout) []int {
-	all := slices.DeleteFunc(table.AllColumns(base), func(source int) bool {
-		return len(base.Columns) > 1 && !base.Keyless && slices.Equal(base.Primary.Declared, []int{source})
-	})
-	copied := slices.DeleteFunc(slices.Clone(all), func(source int) bool {
-		was := &k.baseColumns[source]
-		return !was.born && slices.ContainsFunc(k.columns, func(is columnLife) bool { return !is.born && is.tag == was.tag })
-	})
-	if k.unsure || len(copied) == 0 {
-		return all
-	}
-	return copied
 }

@@ -51,7 +51,7 @@ func (s restater) restate(ctx *sql.Context, contents *table.Contents, to, fill *
 func keepsRows(from, to *layout.Layout) bool {
 	isNewCounter := to.AutoIncrement >= 0 && (from.AutoIncrement < 0 || sameColumn(from, from.AutoIncrement, to) != to.AutoIncrement)
 	return extends(from, to) && !isNewCounter && !changesColumn(from, to, func(was, is *layout.Column) bool {
-		return losesValues(was, is) || is.Generated && !table.HasSameFormula(*was, *is)
+		return losesValues(was, is) || is.Generated && !keepsFormula(from, from.ColumnByTag(was.Tag), to, to.ColumnByTag(is.Tag))
 	})
 }
 

@@ -97,10 +97,3 @@ func (l *tableLife) returnsWithTags(later *table.Contents, leg Leg) bool {
 func (l *tableLife) noteStranger(later *table.Contents, leg Leg) {
 	l.displaced = l.displaced || leg.IsRevert && !table.ShareTag(l.table.Layout, later.Layout)
 }
-
-// leavesOpen takes a column that seems new, and has taken the place of a namesake with another tag. It may be a copy of that,
-// unless the leg tells where it came from. To have brought back one that this way has never lost tells nothing.
-func (l Leg) leavesOpen(column *layout.Column) bool {
-	_, isBroughtBack := l.says(BroughtBack, column)
-	return isBroughtBack || !l.TellsAll && len(l.Origins) == 0
-}

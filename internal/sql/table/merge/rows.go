@@ -30,10 +30,12 @@ type rowMerger struct {
 	bothPassed bool
 	// counterTags are the stored tags of the AUTO_INCREMENT column.
 	counterTags []uint64
-	// advice ends the text of a clash over a column in doubt, which it has by tag.
-	advice map[uint64]string
-	// backfills is nil unless theirs has the schema of the base, and ours another.
-	backfills *backfills
+	// lost has the columns of the base that ours has lost while theirs has them, and gained the new ones of ours.
+	lost, gained []int
+	// lastRows is for editedBeforeLoss.
+	lastRows map[*buriedColumn]baseRows
+	// unstarted has the columns that only ours has, and of which it is not known what the rows began with.
+	unstarted []int
 	// start gives the columns that ours has added the values that they began with.
 	start *coding.Coder
 	// fresh gives them the values for a row that only theirs has. It is nil until findFresh.
@@ -72,13 +74,15 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	if err := r.refuseUnmergeable(ctx); err != nil {
 		return err
 	}
-	isInKey := func(position int) bool { return ours.Layout.Columns[position].Place.InKey }
 	isMigratedAlike := ours.Layout.ID == theirs.Layout.ID && canMigrate(base.Layout, ours.Layout)
 	needsExactValues := !isMigratedAlike && !convertible(base.Layout, ours.Layout)
-	if needsExactValues && !r.mayNarrow() || slices.ContainsFunc(r.byUs.replaced, isInKey) {
+	if needsExactValues && !r.mayNarrow() {
 		return inconvertible(base.Layout, ours.Layout)
 	} else if needsExactValues {
 		r.narrowed = newNarrowing(base.Layout, ours.Layout)
+	}
+	if theirs.Layout.ID == base.Layout.ID {
+		r.lost, r.gained = r.byUs.lost(base.Layout), r.byUs.gained(ours.Layout)
 	}
 	if err := r.prepareBase(ctx, stale); err != nil {
 		return err
@@ -114,10 +118,7 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 		r.standIn = findStandIn(base, ours, theirs)
 	}
 	if base.Layout.Keyless && r.standIn == nil && !keepsColumns(base.Layout, ours.Layout) {
-		return errInconvertible
-	}
-	if theirs.Layout.ID == base.Layout.ID && ours.Layout.ID != base.Layout.ID {
-		r.backfills = r.newBackfills(ours, &r.byUs)
+		return errKeylessDrop
 	}
 	if err := r.findStart(ctx); err != nil {
 		return err
@@ -312,7 +313,9 @@ func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
 // resolve takes one of their changes, and returns our row and what it is to become.
 func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, merged layout.Row, err error) {
 	converted, was, is := len(r.coders) > 0, base, theirs
-	if converted {
+	if err := r.refuseUncomparable(base); err != nil {
+		return ours, merged, err
+	} else if converted {
 		if base, theirs, err = r.convertChange(ctx, base, theirs); err != nil {
 			return ours, merged, err
 		}
@@ -324,12 +327,11 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err != nil {
 		return ours, merged, err
 	}
-	if err := cmp.Or(r.refuseOldValues(ctx, base, ours, theirs), r.refuseUnplaced(ctx, was, is)); err != nil {
+	if err := cmp.Or(r.refuseOldValues(ctx, base, ours, theirs), r.refuseLostValues(ctx, r.lost, was, is)); err != nil {
 		return ours, merged, err
 	}
-	restated := base
 	if base, theirs, err = r.withoutOldValues(ctx, base, theirs); err == nil && !theirs.Exists() && table.SameRow(ours, base) {
-		err = r.refuseDeleteOfHiddenEdit(ctx, was, restated, base)
+		err = r.refuseDeleteOfHiddenEdit(ctx, was)
 	}
 	if err != nil {
 		return ours, merged, err
@@ -354,7 +356,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		merged, err = r.join(ctx, base, ours, theirs)
 		return ours, merged, err
 	}
-	if converted && merged.Exists() {
+	if merged.Exists() && (converted || !table.SameRow(merged, is)) {
 		err = r.check(ctx, merged)
 	}
 	return ours, merged, err
@@ -370,10 +372,12 @@ func (r *rowMerger) join(ctx *sql.Context, base, ours, theirs layout.Row) (layou
 		}
 	}
 	switch {
+	case !ours.Exists() && !theirs.Exists() && r.byUs.passed != r.byThem.passed:
+		return layout.Row{}, errMayHaveMoved
 	case table.SameRow(ours, theirs):
 		return ours, nil
 	case !ours.Exists() || !theirs.Exists():
-		return layout.Row{}, rowClash("one side deleted it and the other changed it")
+		return layout.Row{}, rowClash("one side deleted it and the other changed it" + r.adviceOnMoves)
 	}
 	return r.mergeCells(ctx, base, ours, theirs, 0)
 }

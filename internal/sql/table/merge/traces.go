@@ -31,6 +31,8 @@ const (
 	dropped eventKind = iota
 	added
 	renamed
+	// retyped is of a column whose new type may have changed its values.
+	retyped
 	// retagged is of no one column: all have other tags.
 	retagged
 	// reverted is of no one column: a revert has changed the table.
@@ -169,13 +171,11 @@ func (t *Traces) noteColumns(name string, old, later *layout.Layout, origins []O
 		return
 	}
 	sources := pairColumns(old, later, false, origins)
-	isInexact := func(at int) bool {
-		_, found := Leg{Origins: origins}.says(CopiedInexactly, &later.Columns[at])
-		return found
-	}
 	for i, column := range old.Columns {
-		if at := slices.Index(sources, i); at < 0 || later.Columns[at].Tag != column.Tag || isInexact(at) {
+		if at := slices.Index(sources, i); at < 0 || later.Columns[at].Tag != column.Tag {
 			t.events = append(t.events, columnEvent{dropped, name, column.Tag})
+		} else if !keepsOrRefuses(&old.Columns[i], &later.Columns[at]) {
+			t.events = append(t.events, columnEvent{retyped, name, column.Tag})
 		}
 	}
 	for i, column := range later.Columns {
