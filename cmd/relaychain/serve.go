@@ -14,9 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/linequeue"
-	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
@@ -106,9 +104,6 @@ func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.L
 	n, err := node.Open(options)
 	if err != nil || c.Check {
 		return err
-	}
-	if n.Config().Role == status.Primary {
-		memory.PrepareGrowth(ctx)
 	}
 	return atomicfile.KeepOwnerOfAll(n.Config().Data, func() error { return n.Run(ctx) })
 }
