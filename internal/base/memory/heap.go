@@ -7,6 +7,7 @@ package memory
 import (
 	"errors"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ func ReadHeap() Heap {
 		Cycle: samples[2].Value.Uint64(), Allocated: int64(samples[3].Value.Uint64()),
 	}
 }
+
+// Limit is that of ReadHeap, and much cheaper.
+func Limit() int64 { return debug.SetMemoryLimit(-1) }
 
 // Room leaves a third of the limit for garbage, and for what is allocated until a statement has stopped.
 func (h Heap) Room() int64 { return h.Limit/3*2 - h.Live }

@@ -3,7 +3,6 @@ package memory
 import (
 	"context"
 	"io"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +39,8 @@ type Client struct {
 	Cut func()
 	// stepBegan is when the step under way began, counted from processStart. It is zero between steps.
 	stepBegan atomic.Int64
+	// loan is the most that its request has borrowed.
+	loan atomic.Int64
 }
 
 // InSteps has move read or write all of p, and notes how long the other end takes for each Step.
@@ -155,7 +156,7 @@ func (p *Pool) Grow(client *Client, size int64) bool {
 
 func (p *Pool) fits(client *Client, size int64) bool {
 	others := p.total - p.held[client]
-	return others == 0 || others+size <= debug.SetMemoryLimit(-1)/PoolPart
+	return others == 0 || others+size <= Limit()/PoolPart
 }
 
 // Count notes memory that the client has already, such as a row of many values.

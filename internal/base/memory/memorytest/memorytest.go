@@ -44,7 +44,7 @@ func RanElsewhere(t *testing.T) bool {
 // Live is the size of the heap without its garbage. It may be asked only after RanElsewhere.
 func Live(t *testing.T) int64 {
 	t.Helper()
-	require.Equal(t, t.Name(), os.Getenv(aloneVariable), "the heap is shared with other tests")
+	require.NotEmpty(t, os.Getenv(aloneVariable), "the heap is shared with other tests")
 	runtime.GC()
 	runtime.GC() // what a sync.Pool holds outlasts the first
 	return memory.ReadHeap().Live
@@ -53,6 +53,11 @@ func Live(t *testing.T) int64 {
 // LeaveRoom lowers the process's limit, so that requests are refused once the heap has grown by about so much.
 func LeaveRoom(t *testing.T, bytes int64) {
 	t.Helper()
-	before := debug.SetMemoryLimit((Live(t) + bytes) / 2 * 3)
-	t.Cleanup(func() { debug.SetMemoryLimit(before) })
+	t.Cleanup(SetLimit((Live(t) + bytes) / 2 * 3))
+}
+
+// SetLimit changes the process's limit until restore is called.
+func SetLimit(bytes int64) (restore func()) {
+	before := debug.SetMemoryLimit(bytes)
+	return func() { debug.SetMemoryLimit(before) }
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -405,4 +407,25 @@ func TestSearchesAtOnce(t *testing.T) {
 	}
 	group.Wait()
 	require.NoError(t, w.cache.file.file.Close())
+}
+
+func TestALargeSearchIsLeftToTheIndexWhileOthersHaveBorrowedAll(t *testing.T) {
+	defer memorytest.SetLimit(64 << 30)()
+	var client, others memory.Client
+	defer client.Repay()
+	defer others.Repay()
+	w := newWorld(t, 0, 64<<20, 64<<20)
+	w.cache.inPage, w.ctx = 24, sql.NewContext(memory.WithClient(t.Context(), &client))
+	s := w.edit(w.empty, 1500, 1500)
+	wide := &geometry.Area{Boxes: []geometry.Box{{West: -50, South: -50, East: 50, North: 50}}}
+	answered, _ := w.search(s, wide)
+	require.True(t, answered)
+	const all = 64<<30/memory.PoolPart - 1
+	require.False(t, others.Borrow(all))
+	client.Repay()
+	require.True(t, others.Borrow(all))
+	answered, _ = w.search(s, wide)
+	require.False(t, answered)
+	answered, _ = w.search(s, &geometry.Area{Boxes: []geometry.Box{{West: 1, South: 1, East: 2, North: 2}}})
+	require.True(t, answered)
 }

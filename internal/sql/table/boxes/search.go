@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
@@ -21,6 +23,8 @@ const (
 	mostPageBytes       = 8 << 20
 	// mostPagesBuilt leaves out split squares, whose own rows a search of the index would read too.
 	mostPagesBuilt = 512
+	// hitBytes is what a Hit takes, once as it is found and once in order.
+	hitBytes = 2 * int(unsafe.Sizeof(Hit{}))
 )
 
 var (
@@ -251,10 +255,16 @@ func (s *search) gatherFrom(p page) error {
 	if len(s.found) > before {
 		s.pageBytes += len(p)
 	}
-	if len(s.found) > mostHits || s.pageBytes > mostPageBytes {
+	if len(s.found) > mostHits || s.pageBytes > mostPageBytes || !s.mayKeep() {
 		return errTooWide
 	}
 	return turns.SmallStep(s.ctx)
+}
+
+// mayKeep asks for the memory of what was found. It stays until the last row has been read, at the client's pace.
+func (s *search) mayKeep() bool {
+	size := int64(s.pageBytes + len(s.found)*hitBytes)
+	return size < memory.Large || memory.ClientOf(s.ctx).Borrow(size)
 }
 
 func (s *search) note(changes []change) {
