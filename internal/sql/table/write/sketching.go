@@ -21,9 +21,23 @@ import (
 const (
 	// worthSketching is the number of rows from which it pays to wake another core.
 	worthSketching = 2 * literals.PartSize
-	// partsAhead bounds the sketches that wait for their turn.
-	partsAhead = 256
+	// The sketches that wait for their turn are bounded in parts, and by the bytes that their rows may have.
+	mostPartsAhead, mostBytesAhead = 256, 32 << 20
 )
+
+// partsAhead goes by the widest row that a table can store. Sketches have no value that lies outside its row.
+func partsAhead(l *layout.Layout) int {
+	const smallField, widestRow = 32, 1 << 16
+	size := l.TargetRowSize()
+	for i := range l.Columns {
+		codec := &l.Columns[i].Codec
+		if text, isText := codec.Type.(sql.StringType); isText && codec.Encoding.IsTerminated() {
+			size += int(min(text.MaxByteLength(), widestRow))
+		}
+		size += smallField
+	}
+	return min(mostPartsAhead, mostBytesAhead/literals.PartSize/min(size, widestRow))
+}
 
 // sketching hands the rows of a long statement to sketchers in parts, and gives it their sketches in order.
 // Only idle changes while they work.
@@ -140,8 +154,9 @@ func (g *sketching) each(
 	count int, prepare func(_ *sketcher, first, end int, _ *sketchedPart), finish func(first, end int, _ *sketchedPart) error,
 ) error {
 	const size = literals.PartSize
-	for start := 0; start < count; start += partsAhead * size {
-		parts := make([]*sketchedPart, min((count-start+size-1)/size, partsAhead))
+	ahead := partsAhead(g.layout)
+	for start := 0; start < count; start += ahead * size {
+		parts := make([]*sketchedPart, min((count-start+size-1)/size, ahead))
 		bounds := func(i int) (first, end int) { return start + i*size, min(start+(i+1)*size, count) }
 		err := parallel.InOrder(len(parts), func(i int) {
 			r, err := g.takeSketcher()
