@@ -24,8 +24,6 @@ const (
 	defaultLimit = 1000
 	// maxScanned bounds the changes that one page looks at, and so its size. An event is never split.
 	maxScanned = 50_000
-	// itemBytes is about what an event or a change takes in a page, besides its names.
-	itemBytes = 200
 )
 
 func (s *Server) log(r *http.Request) (LogPage, error) {
@@ -41,10 +39,10 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 		changed := s.opts.Node.Changed()
 		// The oldest position is not known until the node has filled in its log.
 		need := repo.Need{History: q.Rows, HistoryAfter: q.After, Log: fromOldest}
-		page, err := s.readPage(ctx, q, need, fromOldest)
+		page, err := s.readPageInRoom(ctx, q, need, fromOldest)
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok && s.lacksLog(pruned).Status != http.StatusGone {
 			need.Log, need.LogAfter = true, pruned.After
-			page, err = s.readPage(ctx, q, need, fromOldest)
+			page, err = s.readPageInRoom(ctx, q, need, fromOldest)
 		}
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
 			return page, s.lacksLog(pruned)
@@ -55,6 +53,7 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 		if err != nil || len(page.Events) > 0 || page.Next < page.Position || q.Wait == 0 {
 			return page, err
 		}
+		memory.Pages.Release(memory.ClientOf(ctx)) // of events that were not selected
 		q.After, fromOldest = page.Next, false
 		if page.Next == page.Position {
 			q.Epoch = &page.Epoch
@@ -118,13 +117,13 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 	return q, !values.Has("after"), q.checkNames()
 }
 
-func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromOldest bool) (LogPage, error) {
-	view, err := s.read(ctx, need)
+func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromOldest bool, room *pageRoom) (LogPage, error) {
+	whole, rights, err := s.readUnfiltered(ctx, need)
 	if err != nil {
 		return LogPage{}, err
 	}
-	defer view.Release()
-	rights := RightsOf(ctx)
+	defer whole.Release()
+	view := rights.Filter(whole)
 	if err := q.checkRights(rights); err != nil {
 		return LogPage{}, err
 	}
@@ -140,7 +139,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 	if err := checkHistory(q, head); err != nil || page.Next >= head.Position {
 		return page, err
 	}
-	events := view.Events(page.Next)
+	events := rights.Filter(admittingView{whole, room}).Events(page.Next)
 	var rows *rowfeed.Page
 	if q.Rows {
 		if rows, err = s.rows.NewPage(ctx, view, q.Tables); err != nil {
@@ -154,7 +153,11 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 		return page, refusal(http.StatusServiceUnavailable, "%v", err)
 	}
 	var scanned, eventBytes, rowBytes int
+	start := page.Next
 	for event, err := range events {
+		if _, lacksRoom := errors.AsType[*largeEvent](err); lacksRoom && page.Next != start {
+			break
+		}
 		if err = cmp.Or(err, turns.Step(ctx)); err != nil {
 			return page, err
 		}
@@ -168,7 +171,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 			rowBytes = rows.Bytes()
 		}
 		if selected || shown.RightsChanged {
-			if eventBytes += shown.size(); !memory.Pages.Grow(memory.ClientOf(ctx), int64(eventBytes+rowBytes)) {
+			if eventBytes += shown.size(); !room.grow(eventBytes + rowBytes) {
 				if len(page.Events) == 0 {
 					return page, refusal(http.StatusServiceUnavailable, "%v", memory.ErrShort)
 				}
@@ -186,15 +189,6 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 		}
 	}
 	return page, nil
-}
-
-// size leaves out the rows.
-func (e Event) size() int {
-	size := itemBytes
-	for _, c := range e.Changes {
-		size += itemBytes + len(c.Database) + len(c.Ref)
-	}
-	return size
 }
 
 // lacksLog tells a position that is gone from one that the node has yet to fill in, after a snapshot. A primary is ready

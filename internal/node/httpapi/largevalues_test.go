@@ -4,15 +4,21 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
+	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -84,4 +90,55 @@ func TestAPageEndsEarlyWhileOthersHaveTheMemory(t *testing.T) {
 		return nil
 	}))
 	require.EqualValues(t, branches, last)
+}
+
+// decodingView makes the event at position 2 large, and gives each reader a copy of its own, as a store does from its disk.
+type decodingView struct {
+	repo.View
+	copies chan<- weak.Pointer[reflog.Change]
+}
+
+const largeEventChanges = 5000
+
+func (v decodingView) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		for event, err := range v.View.Events(after) {
+			if event.Position == 2 {
+				event.Changes = slices.Repeat(event.Changes, largeEventChanges)
+				v.copies <- weak.Make(&event.Changes[0])
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestAConsumerWaitsForRoomForALargeEventAndHoldsNoCopyMeanwhile(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.create("small", "large")
+	copies := make(chan weak.Pointer[reflog.Change], 10)
+	f.wrap = func(view repo.View) repo.View { return decodingView{view, copies} }
+	defer memorytest.SetLimit(64 << 30)()
+	var others memory.Client
+	memory.Pages.Count(&others, 64<<30)
+	defer memory.Pages.Release(&others)
+
+	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, page.Next, "what comes before it does not wait")
+	<-copies
+
+	answered := make(chan error, 1)
+	go func() {
+		page, err = f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{After: 1})
+		answered <- err
+	}()
+	for first := <-copies; first.Value() != nil; {
+		runtime.GC()
+	}
+	memory.Pages.Release(&others)
+	require.NoError(t, <-answered)
+	require.Len(t, page.Events[0].Changes, largeEventChanges)
+	require.Len(t, copies, 1, "it has read the event again")
 }

@@ -85,6 +85,8 @@ type Server struct {
 	// draining ends when Shutdown begins.
 	draining context.Context
 	drain    context.CancelFunc
+	// lastLarge is the event that a page of the change feed last had no room for.
+	lastLarge atomic.Pointer[largeEvent]
 }
 
 // NewServer returns a server of the status, the change feed, the dashboard and the profiler.
