@@ -26,6 +26,8 @@ type Cache[V any] struct {
 	sets     []set[V]
 	weigh    func(V) int
 	maxBytes int64
+	// shared is nil unless values share parts.
+	shared sharing[V]
 	// crowded is set once the bytes have run out.
 	crowded atomic.Bool
 
@@ -156,7 +158,7 @@ func (c *Cache[V]) SetUsed(addr chunk.Addr, value V) { c.set(addr, value, used) 
 
 func (c *Cache[V]) set(addr chunk.Addr, value V, mark uint32) {
 	e := &entry[V]{addr: addr, value: value, bytes: int64(c.weigh(value))}
-	if e.bytes > c.maxBytes {
+	if e.bytes > c.maxBytes || c.shared != nil && e.bytes+c.shared.weight(value) > c.maxBytes {
 		return
 	}
 	s, tag := c.place(addr)
@@ -220,9 +222,18 @@ func (c *Cache[V]) makeRoom(room int64) {
 
 // replace takes nil to empty a way. Each entry leaves by exactly one swap, so the count of bytes never drifts.
 func (c *Cache[V]) replace(s *set[V], way int, e *entry[V]) {
-	if change := e.weight() - s.entries[way].Swap(e).weight(); change != 0 {
+	change := c.share(e, 1) // before another can take it out again
+	old := s.entries[way].Swap(e)
+	if change += e.weight() - old.weight() + c.share(old, -1); change != 0 {
 		c.bytes.Add(change)
 	}
+}
+
+func (c *Cache[V]) share(e *entry[V], users int) int64 {
+	if c.shared == nil || e == nil {
+		return 0
+	}
+	return c.shared.count(e.value, users)
 }
 
 func (e *entry[V]) weight() int64 {

@@ -114,3 +114,32 @@ func TestAValueThatIsWantedSoonOutlastsTheNextOnes(t *testing.T) {
 	}
 	require.Less(t, lost, count/20) // Set loses two fifths
 }
+
+func TestAPartThatValuesShareCountsOnceAndUntilTheLastHasLeft(t *testing.T) {
+	// A value's part is its thousands, and weighs as many kB.
+	cache := addrcache.NewSharing(10_000, 1, func(int) int { return 10 }, func(n int) int { return n / 1000 * 1000 },
+		func(part int) int { return part })
+	kept := func(first, end int) (count int) {
+		for n := first; n < end; n++ {
+			if cache.Has(addrOf(n)) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, first := range []int{6000, 7000} {
+		for n := first; n < first+100; n++ {
+			cache.Set(addrOf(n), n)
+		}
+		require.Equal(t, 100, kept(first, first+100))
+		cache.Set(addrOf(10_000), 10_000)
+		require.Equal(t, 100, kept(first, first+100), "what can never fit pushes nothing out")
+		for n := first; n < first+100; n++ {
+			cache.Delete(addrOf(n))
+		}
+	}
+	for n := 3000; n < 9000; n += 1000 {
+		cache.Set(addrOf(n), n)
+	}
+	require.LessOrEqual(t, kept(3000, 9000), 2)
+}

@@ -35,14 +35,24 @@ func NewCache(maxBytes int64) *Cache {
 		nodes: nodes,
 		roots: addrcache.New(maxBytes/32, 512,
 			func(r *RootValue) int { return overhead + len(r.tables.Bytes()) }),
-		tables:  addrcache.New(maxBytes*3/16, 2<<10, func(c *Contents) int { return 2*overhead + c.storedSize }),
-		layouts: addrcache.New(maxBytes/32, 4<<10, func(l *layout.Layout) int { return 8 * len(l.Bytes) }),
+		tables: addrcache.NewSharing(maxBytes*3/16, 2<<10, (*Contents).weight,
+			func(c *Contents) *layout.Layout { return c.Layout }, WeightOf),
+		layouts: addrcache.New(maxBytes/32, 4<<10, WeightOf),
 		foreignKeys: addrcache.New(maxBytes/128, 4<<10,
 			func(keys []serial.ForeignKey) int { return overhead * len(keys) }),
 		located: addrcache.New(maxBytes*2/16, locatedBytes, func(chunk.Addr) int { return locatedBytes }),
 		boxes:   boxes.NewCache(maxBytes/10, nodes),
 	}
 }
+
+// weight is about the memory that a stored table keeps alive, beside its layout.
+func (c *Contents) weight() int {
+	const tableBytes, indexBytes = 640, 192
+	return tableBytes + indexBytes*len(c.Maps) + c.storedSize*5/4
+}
+
+// WeightOf is about the memory that a layout takes.
+func WeightOf(l *layout.Layout) int { return 8 * len(l.Bytes) }
 
 // Nodes is the part that keeps tree nodes, for others that read trees.
 func (c *Cache) Nodes() *tree.Cache { return c.nodes }

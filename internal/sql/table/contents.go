@@ -86,6 +86,7 @@ func (c *Contents) store(ctx context.Context, storage *edits.Storage) (*Contents
 	if err != nil {
 		return nil, err
 	}
+	c.Maps[0] = c.Maps[0].StoredIn(rows.Root)
 	roots := make(map[string]chunk.Addr, len(c.Layout.Indexes))
 	for i, index := range c.Layout.Indexes {
 		if roots[index.Name], err = c.Maps[1+i].Store(ctx, storage, index); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -22,9 +23,11 @@ const (
 	// mostRunsAhead bounds the runs that stay unmerged for the sake of a build. With mostEditsAhead it keeps imports out.
 	mostRunsAhead  = 32
 	mostEditsAhead = 4 << 20
-	// The nodes that were built ahead wait in memory: up to mostBytesAhead for a transaction, and mostBytesInAll for all.
+	// The nodes that were built ahead wait in memory: up to mostBytesAhead for a transaction, and mostBytesInAll for all,
+	// or less on a node whose limit is not partAhead times that.
 	mostBytesAhead = 24 << 20
 	mostBytesInAll = 96 << 20
+	partAhead      = 32
 )
 
 var bytesAhead atomic.Int64
@@ -51,7 +54,7 @@ func (b *Builders) Stop() {
 }
 
 func (b *Builders) hasRoom() bool {
-	return b.bytes.Load() <= mostBytesAhead && bytesAhead.Load() <= mostBytesInAll
+	return b.bytes.Load() <= mostBytesAhead && bytesAhead.Load() <= min(mostBytesInAll, memory.Limit()/partAhead)
 }
 
 // build is the work on the oldest runs of a Map. It follows the build that the Map had before.
@@ -136,7 +139,7 @@ func (t *builtTree) under(m Map) Map {
 		return m
 	}
 	rest := t.settled
-	rest.runs = m.runs[t.runs:]
+	rest.runs = append([]*run(nil), m.runs[t.runs:]...) // a part of the list, even an empty one, would keep all runs alive
 	return rest
 }
 

@@ -74,6 +74,13 @@ func (m Map) StoredAt(addr chunk.Addr, audit Audit) Map {
 	return Map{addr: addr, audit: audit, sound: m.sound, sortedBy: m.sortedBy}
 }
 
+// StoredIn gives a settled map whose root a table embeds. Like StoredAt, it keeps nothing of the edits that made the tree.
+func (m Map) StoredIn(root *tree.Node) Map {
+	stored := m.StoredAt(m.addr, m.audit)
+	stored.root = root
+	return stored
+}
+
 // AsSound returns the map of a tree that needs no check, of its order or by an audit.
 func (m Map) AsSound(index *layout.Index) Map {
 	m.audit, m.sound, m.sortedBy = nil, true, index.DoubtedOrder()
