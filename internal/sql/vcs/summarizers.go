@@ -23,6 +23,10 @@ const longTransaction = 50 * time.Millisecond
 // maxSubscriptions bounds the branches that are summarized for a transaction that has only read them. It can write to one.
 const maxSubscriptions = 8
 
+// No guard stops work in the background, so its memory is bounded: mostSummarizing windows are read at a time, and each joins
+// the keys of its moves whenever they pass mostUnjoinedBytes.
+const mostSummarizing, mostUnjoinedBytes = 4, 2 << 20
+
 // summarizers has a goroutine for each branch on which a long transaction is open. No commit waits for them.
 // Each sleeps until its own branch has moved: one more goroutine reads the log for all.
 type summarizers struct {
@@ -35,6 +39,8 @@ type summarizers struct {
 	holes reflog.Holes
 	// readers counts those that were stopped, so that one which has yet to end tells nothing.
 	readers int
+	// working has a place for each window that is being summarized.
+	working chan struct{}
 }
 
 type summarizer struct {
@@ -46,6 +52,8 @@ type summarizer struct {
 	// due is under summarizers.mu too. It has all moves that the reader has met and the summarizer has not taken.
 	due   stretch
 	moved chan struct{}
+	// working is that of all summarizers.
+	working chan struct{}
 }
 
 // inBackground runs work. stop ends its context, and waits for it.
@@ -109,12 +117,13 @@ func (ss *summarizers) join(r *rivals, s *subscription, after reflog.Position) {
 	}
 	first := windowAfter(s.ref, 0, after).start
 	if ss.stopReader == nil {
+		ss.working = make(chan struct{}, mostSummarizing)
 		ss.active, ss.read = make(map[reflog.Ref]*summarizer), first
 		reader := ss.readers
 		ss.stopReader = inBackground(func(ctx context.Context) { ss.readLog(ctx, r.repo.progress, first, reader) })
 	}
 	if s.joined = ss.active[s.ref]; s.joined == nil {
-		own := &summarizer{ref: s.ref, moved: make(chan struct{}, 1)}
+		own := &summarizer{ref: s.ref, moved: make(chan struct{}, 1), working: ss.working}
 		own.stop = inBackground(func(ctx context.Context) { own.run(ctx, ss, r, after) })
 		if s.joined, ss.active[s.ref] = own, own; first < ss.read {
 			own.tell(stretch{first, ss.read})
@@ -246,12 +255,18 @@ func (s *summarizer) summarizeWindows(ctx context.Context, r *rivals, due stretc
 }
 
 func (s *summarizer) summarize(ctx *sql.Context, r *rivals, view repo.View, within stretch) (summary, error) {
+	select {
+	case s.working <- struct{}{}:
+		defer func() { <-s.working }()
+	case <-ctx.Done():
+		return summary{}, ctx.Err()
+	}
 	moves, err := r.moves.within(view, s.ref, within)
 	if err != nil {
 		return summary{}, err
 	}
-	reader, parts := &draft{chunks: view}, make([]summary, len(moves))
-	for i, moved := range moves {
+	reader, parts, unjoined := &draft{chunks: view}, []summary(nil), 0
+	for _, moved := range moves {
 		t, err := r.touchedBy(ctx, reader, moved.move)
 		if err == nil && s.listsWhereabouts.Load() {
 			t, err = r.withWhereabouts(ctx, reader, moved.move, t)
@@ -259,7 +274,10 @@ func (s *summarizer) summarize(ctx *sql.Context, r *rivals, view repo.View, with
 		if err != nil {
 			return summary{}, err
 		}
-		parts[i] = summary{touch: t, locks: moved.locks}
+		parts = append(parts, summary{touch: t, locks: moved.locks})
+		if unjoined += t.bytes(); unjoined > mostUnjoinedBytes {
+			parts, unjoined = []summary{joinSummaries(parts)}, 0
+		}
 	}
 	all := joinSummaries(parts)
 	all.after = within.after
