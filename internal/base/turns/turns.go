@@ -75,12 +75,6 @@ func With(ctx context.Context, t *Task) context.Context { return context.WithVal
 // Exempt returns a context whose Steps never wait. It is for short work that other tasks are waiting for.
 func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, taskKey{}, nil) }
 
-// Restart makes t stand for new work, so that very short requests need not each have a Task and a context.
-func (t *Task) Restart() {
-	t.ends.Store(0)
-	t.worked.Store(0)
-}
-
 // Step may wait for the next turn of ctx's task, if it has one, and returns ctx.Err(). A loop that can run for long
 // calls it at least every 100 µs, in place of ctx.Err. It costs about 50 ns.
 func Step(ctx context.Context) error {

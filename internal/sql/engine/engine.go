@@ -103,6 +103,7 @@ func New(config Config) *Engine {
 	configureProcess()
 	publishNodeVariables(config.Node, config.Variables)
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.Usage = cmp.Or(config.Usage, new(access.Usage))
 	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: limits.NewParser()},
@@ -119,12 +120,12 @@ func New(config Config) *Engine {
 		uplink = follower.Uplink()
 	}
 	e := &Engine{
-		config: config,
-		uplink: uplink,
-		id:     rand.Text(),
-		gms:    gms.New(a, nil),
-		repo: vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes),
-			config.TempDir),
+		config:   config,
+		uplink:   uplink,
+		id:       rand.Text(),
+		gms:      gms.New(a, nil),
+		repo:     vcs.New(config.Node, config.MaxTransactionBytes, config.CacheBytes, config.TempDir),
+		shapes:   fastpath.Shapes{MaxBytes: config.CacheBytes / 8},
 		sessions: make(map[uint32]*Session),
 	}
 	e.repo.Consult(config.Notebook)

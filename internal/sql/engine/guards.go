@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"math"
 	"regexp"
 	"strconv"
@@ -73,8 +72,8 @@ func hintsOf(ast sqlparser.Statement) sqlparser.Comments {
 	return nil
 }
 
-// limitTime gives a SELECT the deadline that its hint or @@max_execution_time asks for.
-func (g guards) limitTime(ctx context.Context, ast sqlparser.Statement) (context.Context, context.CancelFunc) {
+// timeLimit is what the hint of a SELECT or @@max_execution_time asks for, or zero.
+func (g guards) timeLimit(ast sqlparser.Statement) time.Duration {
 	limit := g.maxExecutionTime
 	for _, hint := range hintsOf(ast) {
 		if match := timeHint.FindSubmatch(hint); match != nil {
@@ -83,10 +82,10 @@ func (g guards) limitTime(ctx context.Context, ast sqlparser.Statement) (context
 			}
 		}
 	}
-	if _, isSelect := ast.(sqlparser.SelectStatement); !isSelect || limit == 0 {
-		return ctx, func() {}
+	if _, isSelect := ast.(sqlparser.SelectStatement); !isSelect {
+		return 0
 	}
-	return context.WithTimeoutCause(ctx, limit, errExecutionTime)
+	return limit
 }
 
 // check refuses a statement whose syntax shows that it would break or escape a guard.

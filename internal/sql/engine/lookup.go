@@ -1,15 +1,17 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"strings"
-	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -24,13 +26,11 @@ type lookups struct {
 	scanner fastpath.Scanner
 	// context serves them all. Its query and time are those of the first, and none of them uses either.
 	context *sql.Context
-	// parent is the context that it was made from.
-	parent context.Context
-	task   turns.Task
-	asker  turns.Asker
-	// send takes the batches of the one that runs. killed is nil until that is listed as a process.
-	send   func(*sqltypes.Result) error
-	killed *atomic.Bool
+	// base is what it was made from. Both are nil after a lookup that was overseen.
+	base  *lookupContext
+	asker turns.Asker
+	// send takes the batches of the one that runs.
+	send func(*sqltypes.Result) error
 }
 
 // Lookup answers the first statement of text as Run would, if package fastpath can. Otherwise it returns
@@ -38,10 +38,13 @@ type lookups struct {
 func (s *Session) Lookup(
 	ctx context.Context, text string, multi bool, params Params, send func(*sqltypes.Result) error,
 ) (last *fastpath.Reply, rest string, err error) {
+	defer s.lookups.scanner.Forget()
+	client := memory.ClientOf(ctx)
 	statement, matched := s.lookups.match(text, multi, params)
-	if !matched {
+	if !matched || !client.Borrow(statement.Bytes()) {
 		return nil, "", fastpath.ErrDeclined
 	}
+	defer client.Repay()
 	text, rest = statement.Text()
 	s.lookups.asker.Admit(ctx, s.client.User, statement.Shape())
 	s.mu.Lock()
@@ -49,63 +52,46 @@ func (s *Session) Lookup(
 	if err := s.enter(Statement{Text: text}, toRun); err != nil {
 		return nil, "", err
 	}
-	// Most lookups are over too soon to be listed or killed, unless they may wait for another node.
-	if s.engine.repo.MayWait() || s.lookups.demandsMoreThanTheNode() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		s.lookups.list(cancel)
-	}
-	ctx, cancelTimeout := s.current.withUserTimeout(ctx)
-	defer cancelTimeout()
-	s.lookups.send = send
+	s.lookups.begin(ctx, send)
 	defer s.lookups.end()
-	if s.lookups.parent != ctx {
-		s.lookups.parent, s.lookups.context = ctx, s.Context(turns.With(ctx, &s.lookups.task))
-	}
-	s.lookups.task.User = s.client.User
-	s.lookups.task.Restart()
 	s.current.params = params
 	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
-		if (admission{s}).isUnderGlobalLock() || (admission{s}).checkPosition(ctx) != nil {
-			return fastpath.ErrDeclined
+		err = fastpath.ErrDeclined
+		if !(admission{s}).isUnderGlobalLock() && (admission{s}).checkPosition(ctx) == nil {
+			last, err = statement.Run(ctx, &s.lookups, s.lookups.sendBatch)
 		}
-		last, err = statement.Run(ctx, &s.lookups, s.lookups.sendBatch)
+		if errors.Is(err, fastpath.ErrDeclined) { // the planner must not begin again what has been ended
+			return cmp.Or(ctx.Err(), err)
+		}
 		return err
 	})
 	return last, rest, err
 }
 
-// demandsMoreThanTheNode reports whether the session may have to wait for a position or a proof that others need not.
-func (l *lookups) demandsMoreThanTheNode() bool {
-	s := l.s
-	return s.settings.minPosition != 0 || s.settings.latest || s.settings.maxStaleness != 0 || s.doubt != 0 ||
-		s.namedLocks.takenAt != 0 || s.engine.acceptsWrites() && s.spansStatements() && !s.tx.Started()
+func (l *lookups) begin(ctx context.Context, send func(*sqltypes.Result) error) {
+	if l.base == nil || l.base.parent != ctx {
+		l.base = &lookupContext{parent: ctx, s: l.s}
+		l.context = l.s.Context(l.base)
+		l.s.activity.lookup.Store(l.base)
+	}
+	l.base.begin(l.s.terms())
+	l.send = send
 }
 
-// list shows the running lookup as a process. KILL ends it at its next GoesOn, and also calls cancel.
-func (l *lookups) list(cancel context.CancelFunc) {
-	killed := new(atomic.Bool)
-	l.killed = killed
-	l.s.activity.begin(strings.Clone(l.s.current.text), l.s.GetCurrentDatabase(), func() {
-		killed.Store(true)
-		cancel()
-	})
+func (l *lookups) end() {
+	if l.send = nil; !l.base.end() {
+		l.base, l.context = nil, nil
+		l.s.activity.lookup.Store(nil)
+	}
 }
 
+// sendBatch may wait for the client, without a look at the context.
 func (l *lookups) sendBatch(batch *sqltypes.Result) error {
-	if err := l.GoesOn(); err != nil {
+	if err := turns.Step(l.base.oversee()); err != nil {
 		return err
 	}
 	l.s.witness.tellWatches()
 	return l.send(batch)
-}
-
-func (l *lookups) end() {
-	if l.killed != nil {
-		l.s.activity.begin("", l.s.GetCurrentDatabase(), nil)
-	}
-	l.send, l.killed = nil, nil
 }
 
 func (l *lookups) match(text string, multi bool, params Params) (fastpath.Statement, bool) {
@@ -131,16 +117,6 @@ func (s *Session) Rest() {
 
 func (l *lookups) SetMinPosition(position int64) {
 	l.s.settings.minPosition = reflog.Position(position)
-}
-
-func (l *lookups) GoesOn() error {
-	if l.killed == nil {
-		l.list(func() {})
-	}
-	if l.killed.Load() {
-		return context.Canceled
-	}
-	return turns.Step(l.context)
 }
 
 func (l *lookups) LastWrite() int64 { return int64(l.s.lastWrite) }
@@ -175,7 +151,7 @@ func (l *lookups) Open(
 	}
 	l.s.tx.NoteQuery()
 	l.s.current.namesTable = true
-	defer l.asker.Resume(ctx)
+	defer l.asker.Resume(l.base.parent)
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -23,6 +24,8 @@ type activity struct {
 	since           time.Time
 	// cancel is nil between statements.
 	cancel context.CancelFunc
+	// lookup is the context of the session's lookups, or nil. One that is running lists itself only when it is overseen.
+	lookup atomic.Pointer[lookupContext]
 }
 
 func (a *activity) begin(query, database string, cancel context.CancelFunc) {
@@ -67,6 +70,9 @@ func (p processList) Kill(id uint32) {
 }
 
 func (a *activity) process(client *Client) sql.Process {
+	if lookup := a.lookup.Load(); lookup != nil {
+		lookup.oversee()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	process := sql.Process{

@@ -38,6 +38,8 @@ type Client struct {
 	OpenFile func(name string) (io.ReadCloser, error)
 	// Disconnect is called from another goroutine, by KILL.
 	Disconnect func()
+	// Watch, unless it is nil, has cancel called if the client leaves during a lookup, until unwatch.
+	Watch func(cancel context.CancelFunc) (unwatch func())
 	// Status gives the variables of SHOW STATUS, by name. Without it, they are go-mysql-server's.
 	Status func(global bool) map[string]string
 }
@@ -121,7 +123,6 @@ func (e *Engine) NewSession(client Client) *Session {
 		s.namedLocks.keeper = &distantLocks{engine: e, visit: s.visit, connection: client.ID}
 	}
 	s.witness.session, s.lookups.s = s, s
-	s.lookups.task.User = client.User
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()

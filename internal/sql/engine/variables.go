@@ -73,17 +73,40 @@ func (s *Session) checkKeeping(statement Statement) error {
 	if isOnlyBoundary(statement.AST) { // which frees what the transaction has
 		return nil
 	}
-	kept := s.tx.KeptBytes()
-	for _, p := range s.tx.savepoints {
-		kept += int64(len(p.name))
-	}
-	// A transaction may have all the room that a statement may, since a load takes that much before it spills.
-	err := memory.Check(min(kept, memory.Large))
+	err := checkKept(s.keptBytes())
 	if _, prepares := statement.AST.(*sqlparser.Prepare); prepares && err == nil {
 		err = memory.CheckKeeping(s.prepared.sizes.total * limits.Expansion)
 	}
 	return err
 }
+
+// checkGrowth follows a statement before which the transaction kept so much. One that is quick is over before the guard of
+// memory looks at it, and may be the only one of its transaction.
+func (s *Session) checkGrowth(before int64) error {
+	if s.tx.Finished() || s.endsWithStatement() || s.current.wrote != "" {
+		return nil
+	}
+	kept := s.keptBytes()
+	if kept <= before {
+		return nil
+	}
+	err := checkKept(kept)
+	// To undo a statement frees its rows, but not its long values, nor the ranges that it has read.
+	s.current.overfills = err != nil && before < memory.Large
+	return err
+}
+
+// keptBytes is about the memory that the transaction keeps between statements.
+func (s *Session) keptBytes() int64 {
+	kept := s.tx.KeptBytes()
+	for _, p := range s.tx.savepoints {
+		kept += int64(len(p.name))
+	}
+	return kept
+}
+
+// checkKept lets a transaction have all the room that a statement may, since a load takes that much before it spills.
+func checkKept(size int64) error { return memory.Check(min(size, memory.Large)) }
 
 // holdings are the sizes of things that outlast their statement, so that stopping one would not free them.
 type holdings struct {

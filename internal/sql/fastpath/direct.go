@@ -18,6 +18,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -28,11 +29,11 @@ const (
 	LastWriteVariable   = "relaychain_last_write"
 )
 
-// A cache that reaches its limit starts afresh.
-const (
-	maxShapes = 1024
-	maxPlans  = 32
-)
+// What the cache of shapes counts for a template beside its text, for a plan beside its layouts, and for each of its outputs.
+const templateBytes, planBytes, outputBytes = 1 << 10, 1 << 10, 640
+
+// leastCachedBytes has room for the plan of the widest table.
+const leastCachedBytes = 8 << 20
 
 // ErrDeclined leaves a statement to the engine. Nothing has been sent.
 var ErrDeclined = errors.New("the statement needs the engine")
@@ -45,22 +46,32 @@ type Session interface {
 	Describe(ctx *sql.Context) ([]*querypb.Field, error)
 	Position(ctx *sql.Context) (uint64, error)
 	HashOf(ctx *sql.Context, revision string) (string, error)
-	// GoesOn is called now and then by a statement that reads many rows. An error ends it.
-	GoesOn() error
 	LastWrite() int64
 	SetMinPosition(position int64)
 }
 
 // Shapes holds the templates for a node. It is safe for concurrent use.
 type Shapes struct {
+	// MaxBytes bounds the templates and their plans. A cache that reaches it starts afresh.
+	MaxBytes int64
+
 	mu sync.RWMutex
 	// templates has nil for a shape that needs the engine.
 	templates map[string]*template
+	bytes     int64
+}
+
+// makeRoom needs mu.
+func (c *Shapes) makeRoom(size int64) {
+	if c.bytes += size; c.templates == nil || c.bytes > max(c.MaxBytes, leastCachedBytes) {
+		c.templates, c.bytes = make(map[string]*template), size
+	}
 }
 
 // Statement is a match, valid until its Scanner is used again.
 type Statement struct {
 	*template
+	shapes  *Shapes
 	scanner *Scanner
 }
 
@@ -77,17 +88,21 @@ func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindV
 			t.shapeHash = crc32.ChecksumIEEE(s.shape)
 		}
 		c.mu.Lock()
-		if c.templates == nil || len(c.templates) >= maxShapes {
-			c.templates = make(map[string]*template)
-		}
+		c.makeRoom(templateBytes + limits.Expansion*int64(len(s.shape)))
 		c.templates[string(s.shape)] = t
 		c.mu.Unlock()
 	}
-	return Statement{t, s}, t != nil
+	return Statement{t, c, s}, t != nil
 }
 
 // Shape is the same for statements that differ only in their values, and as a rule differs for others.
 func (s Statement) Shape() uint32 { return s.shapeHash }
+
+// Bytes is about the memory that its lists take while it runs.
+func (s Statement) Bytes() int64 {
+	const listedBytes = 128
+	return listedBytes * int64(len(s.scanner.listed))
+}
 
 // Text returns the statement, and those that follow it.
 func (s Statement) Text() (first, rest string) { return s.scanner.first, s.scanner.rest }
@@ -148,6 +163,7 @@ func (s Statement) runSelect(
 	r.session = session
 	defer r.end(len(s.sources))
 	r.ctx, r.literals, r.offset, r.limit, r.send = ctx, s.scanner.literals, offset, limit, send
+	r.heldBytes = s.Bytes()
 	database, err := s.open(ctx, session, r)
 	if err != nil {
 		return nil, 0, err
@@ -212,8 +228,11 @@ func (s Statement) planFor(ctx *sql.Context, session Session, inputs []input) (p
 		if p, err = s.newPlan(ctx, session, inputs); err != nil {
 			return nil, err
 		}
+		s.shapes.mu.Lock()
+		s.shapes.makeRoom(p.bytes(inputs))
+		s.shapes.mu.Unlock()
 		s.mu.Lock()
-		if s.plans == nil || len(s.plans) >= maxPlans {
+		if s.plans == nil {
 			s.plans = make(map[planKey]*plan)
 		}
 		s.plans[key] = p
@@ -223,6 +242,18 @@ func (s Statement) planFor(ctx *sql.Context, session Session, inputs []input) (p
 		return nil, ErrDeclined
 	}
 	return p, nil
+}
+
+// bytes is about what a plan, which may be nil, keeps in memory.
+func (p *plan) bytes(inputs []input) int64 {
+	size := planBytes
+	if p != nil {
+		size += outputBytes * len(p.outputs)
+		for i := range inputs {
+			size += table.WeightOf(inputs[i].reader.Layout())
+		}
+	}
+	return int64(size)
 }
 
 // newPlan returns nil, and no error, if no statement of this shape can be answered from these tables.

@@ -3,6 +3,7 @@ package fastpath
 import (
 	"errors"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -11,11 +12,16 @@ import (
 // The engine takes a larger statement: it accounts for its memory, and reads on several cores.
 const maxExamined = 4096
 
+// rowsPerStep is for rows whose fields are only compared and copied. Work on a shape or a large value takes its own step.
+const rowsPerStep = 64
+
 var (
 	// errEnough stops the operators once the result is complete.
 	errEnough = errors.New("no more rows are needed")
 	// errGaveUp declines a statement after work that is likely to be wasted on the next of its shape too.
 	errGaveUp = errors.New("the rows need the engine")
+	// errDeclinedLate stands for a mistake in this package: the engine would send the same rows again.
+	errDeclinedLate = errors.New("internal error: a lookup cannot go on after its first rows")
 )
 
 // operator is a step of a plan. It is shared by all statements of a shape, so what changes is kept in the run.
@@ -154,8 +160,8 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 		if r.examined++; r.examined > maxExamined+2*len(r.listed) && !r.plan.streams {
 			return false, errGaveUp
 		}
-		if r.examined%maxExamined == 0 {
-			if err := r.session.GoesOn(); err != nil {
+		if r.examined%rowsPerStep == 0 {
+			if err := turns.Step(r.ctx); err != nil {
 				return false, err
 			}
 		}

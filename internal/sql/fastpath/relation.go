@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
@@ -174,6 +175,9 @@ func (r *relation) begin(ctx *sql.Context, column layout.Codec, literals []liter
 
 // evaluate calls a function of one stored shape.
 func (r *run) evaluate(call sql.Expression, c column, field []byte) (_ any, err error) {
+	if err := turns.Step(r.ctx); err != nil {
+		return nil, err
+	}
 	if stored := r.storedShape(c, field); spatial.TakesShapes(call) && r.plain.Read(stored) {
 		r.argument[0] = r.plain.Shape()
 	} else if r.argument[0], err = r.inputs[c.source].reader.Decode(r.ctx, c.position, field); err != nil {

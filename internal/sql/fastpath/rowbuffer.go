@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
@@ -64,11 +65,32 @@ func (p *planner) isIndexed(by sortColumn) bool {
 }
 
 func (b *rowBuffer) take(r *run) error {
-	r.held, r.places = append(r.held, r.row[:b.width]...), append(r.places, len(r.held))
+	if !r.hold(r.row[:b.width]) {
+		return ErrDeclined
+	}
 	if len(b.distinct) == 0 && len(b.order) == 0 && int64(len(r.places)) == r.offset+r.limit {
 		return errEnough
 	}
 	return nil
+}
+
+// hold keeps a copy of a row, as a field would keep its whole leaf in memory. It reports false if the node has none to lend.
+func (r *run) hold(row [][]byte) bool {
+	const leastCopies, fieldBytes, rowBytes = 16 << 10, 32, 24
+	r.places = append(r.places, len(r.held))
+	r.heldBytes += int64(rowBytes + fieldBytes*len(row))
+	for _, field := range row {
+		if field != nil {
+			if cap(r.copies)-len(r.copies) <= len(field) {
+				r.copies = make([]byte, 0, len(field)+min(max(2*cap(r.copies), leastCopies), memory.Large/2))
+			}
+			start := len(r.copies)
+			r.copies = append(r.copies, field...)
+			field, r.heldBytes = r.copies[start:], r.heldBytes+int64(len(field))
+		}
+		r.held = append(r.held, field)
+	}
+	return r.heldBytes < memory.Large || memory.ClientOf(r.ctx).Borrow(r.heldBytes)
 }
 
 func (b *rowBuffer) finish(r *run) (err error) {

@@ -33,8 +33,11 @@ type run struct {
 	lists  [][][]byte
 	listed [][]byte
 	// held has the kept registers of one row after another, and places says where each row begins.
-	held        [][]byte
-	places      []int
+	held   [][]byte
+	places []int
+	// copies has the latest of the held fields, and heldBytes counts all that the statement has taken for rows and lists.
+	copies      []byte
+	heldBytes   int64
 	sortNumbers []uint64
 	totals      []runningTotal
 
@@ -69,7 +72,10 @@ func (r *run) end(sources int) {
 	for i := range sources {
 		r.inputs[i].reader.Reset()
 	}
-	clear(r.held)
+	if clear(r.held); cap(r.copies) > memory.Large {
+		r.copies = nil
+	}
+	r.copies = r.copies[:0]
 	clear(r.tagTests)
 	r.argument[0], r.measuring = nil, measuring{}
 	r.held, r.places, r.searches, r.examined, r.shown = r.held[:0], r.places[:0], 0, 0, 0
@@ -106,7 +112,9 @@ func (r *run) execute() error {
 	if err == nil || errors.Is(err, errEnough) {
 		err = p.first.finish(r)
 	}
-	if !errors.Is(err, errGaveUp) {
+	if r.hasSent() && (errors.Is(err, errGaveUp) || errors.Is(err, ErrDeclined)) {
+		return errDeclinedLate
+	} else if !errors.Is(err, errGaveUp) {
 		return err
 	}
 	// A statement that is asked again should get its rows in the same order.
@@ -116,9 +124,12 @@ func (r *run) execute() error {
 	return ErrDeclined
 }
 
+// hasSent reports whether rows have gone out. From then on the statement may not be declined.
+func (r *run) hasSent() bool { return r.shown > int64(len(r.reply.Rows)) }
+
 // failure leaves a function's error to the engine, which may never look at the row that has it, unless rows have gone out.
 func (r *run) failure(err error) error {
-	if err != nil && r.shown == int64(len(r.reply.Rows)) {
+	if err != nil && !r.hasSent() {
 		return ErrDeclined
 	}
 	return err

@@ -47,6 +47,7 @@ type Scanner struct {
 // scan replaces each number, string and parameter with ?, and one qualified name with anyRevision. It knows only the
 // plainest tokens and gives up at any other, so that a shape parses the way that its statement does.
 func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) bool {
+	s.Forget()
 	if text = strings.TrimLeft(text, spaces); len(text) > maxText {
 		return false
 	}
@@ -54,7 +55,7 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 	if len(text)-start < 3 || !strings.EqualFold(text[start:start+2], "se") {
 		return false
 	}
-	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], listed: s.roomForLists(), first: text}
+	s.first = text
 	used := 0
 	for i := start; i < len(text); {
 		c, n := text[i], 1
@@ -93,13 +94,14 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 	return used == len(params)
 }
 
-// roomForLists lets go of what a long list took, since each connection has a Scanner.
-func (s *Scanner) roomForLists() []literal {
+// Forget lets go of the statement, and of what a long list took, since each connection has a Scanner.
+func (s *Scanner) Forget() {
 	const mostKept = 512
-	if cap(s.listed) > mostKept {
-		return nil
+	clear(s.literals)
+	if clear(s.listed); cap(s.listed) > mostKept {
+		s.listed = nil
 	}
-	return s.listed[:0]
+	*s = Scanner{shape: s.shape[:0], literals: s.literals[:0], listed: s.listed[:0]}
 }
 
 func afterComments(text string) (at int) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -116,10 +117,10 @@ func (r *run) document(c column, field []byte) ([]byte, error) {
 		return content, err
 	}
 	// It lay outside its row, and may be of any size. Where chunks come from upstream, the engine sends for many at once.
-	if r.examined > 1 && !r.plan.streams && reader.IsCold() {
+	if r.examined > 1 && !r.plan.streams && !r.hasSent() && reader.IsCold() {
 		return nil, ErrDeclined
 	}
-	return content, r.session.GoesOn()
+	return content, turns.Step(r.ctx)
 }
 
 // appendTag appends the tag that the i-th output shows, unless the document lacks it.

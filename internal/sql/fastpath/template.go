@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -255,7 +256,7 @@ func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 	it := item{alias: named.As.String()}
 	if it.column, it.tag = readTag(named.Expr); it.tag != nil {
 		if it.arg = it.tag.path; it.alias == "" {
-			it.title = named.InputExpression
+			it.title = syntax.WithoutLeadingComma(named)
 		}
 		return it, true
 	}
@@ -270,7 +271,7 @@ func readItem(expr sqlparser.SelectExpr) (_ item, ok bool) {
 	case *sqlparser.FuncExpr:
 		ok = only(expr, "Name Exprs Auth") && it.readCall(expr)
 		if (it.kind == hashItem || it.format != "" && it.arg != noSlot) && it.alias == "" {
-			it.title = named.InputExpression
+			it.title = syntax.WithoutLeadingComma(named)
 		}
 		return it, ok
 	}

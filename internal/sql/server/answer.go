@@ -97,7 +97,7 @@ func (c *client) answer(r request) (rest string, err error) {
 
 func (c *client) mayGoDirect(r request) bool { return !c.server.options.engineOnly && !r.recoded }
 
-// runWatched is for all but lookups: statements that may take long.
+// runWatched is for all but lookups, which ask for a watch only if they last.
 func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, rest string, err error) {
 	defer c.session.Rest()
 	ctx, cancel := context.WithCancel(c.ctx)

@@ -40,6 +40,7 @@ func (c *client) logIn(login wire.Login) error {
 		FoundRows:  c.conn.Has(mysql.CapabilityClientFoundRows),
 		OpenFile:   c.openFile,
 		Disconnect: c.socket.cut,
+		Watch:      c.watch,
 		Status:     c.status,
 	})
 	if login.Collation != 0 {

@@ -1,0 +1,26 @@
+# One oversight for all statements
+
+**Problem.** A lookup takes a few microseconds, so it skipped what a planned statement is given: a place in the process list, timers, turns, a share of memory and a watch on its client. It made up for some of these
+by guessing when it might last: if the node reads through, if the session demands a position, after 4,096 rows, at a batch. Five bugs were cases that the guesses missed, such as [a few hundred costly rows](bugs/nearest-lookups-delay-changes.md).
+
+## The design
+
+`Session.oversee` gives a statement all of that at once, and both paths call it. A planned statement does so at its start. A lookup runs with a context that calls it by itself, at the first of these:
+
+- Someone asks for its `Done` channel or its deadline, which all who wait must do.
+- Someone asks for its `Err` 0.2 ms after the first time. All long work does so, at each step.
+- It sends a batch.
+- Another session reads the process list, or sends `KILL`.
+
+So no code of a lookup decides whether it is long, and a new wait or loop is covered as it is for the planner. Its timers begin with the oversight, so a timeout may come 0.2 ms and one step late.
+
+| Not built | Why |
+|---|---|
+| Oversee every lookup from its start | It takes three contexts, a timer, and a lock that all statements share |
+| Run a lookup again under oversight once it lasts | Each result of over 64 KiB would read its first batch twice |
+| A hook at the end of the first turn | It misses waits, so the list of guesses would have stayed |
+
+**What I got wrong.** At first only `Done`, `Err` and a batch began the oversight. A test whose node sends `KILL` before it looks at the context then failed. So would a lookup that hangs in a read of the disk: it would be listed as asleep.
+
+## What it costs
+
