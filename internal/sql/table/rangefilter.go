@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
@@ -108,7 +109,8 @@ func fitsBound(column sql.Type, bound *expression.Literal, negated bool) bool {
 	case types.IsInteger(column), types.IsFloat(column):
 		return types.IsNumber(given) || types.IsText(given) && !negated
 	}
-	sameKind := types.IsBit(column) && types.IsInteger(given) ||
+	number, _ := coerce.Int64(bound.Value())
+	sameKind := types.IsBit(column) && (types.IsUnsigned(given) || types.IsSigned(given) && number >= 0) || // or it wraps around
 		types.IsDecimal(column) && (types.IsNumber(given) || types.IsText(given)) ||
 		(types.IsEnum(column) || types.IsSet(column)) && types.IsText(given) ||
 		types.IsTimespan(column) && types.IsTimespan(given)

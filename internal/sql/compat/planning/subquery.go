@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -13,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // The engine runs a correlated subquery by putting the outer row before each inner row, and many of its nodes count
@@ -99,7 +101,7 @@ func (in isolator) expressions(ctx *sql.Context, node sql.Node) (sql.Node, error
 	isolate = func(e sql.Expression) (sql.Expression, error) {
 		query, test := plantree.SubqueryOf(e)
 		if query == nil {
-			return nil, nil
+			return in.byValuesOfRows(ctx, e, isolate)
 		}
 		call, needs, err := in.isolate(ctx, node, query)
 		if err != nil {
@@ -128,6 +130,23 @@ func (in isolator) expressions(ctx *sql.Context, node sql.Node) (sql.Node, error
 		return node, err
 	}
 	return plantree.SupplyColumns(ctx, node, needed)
+}
+
+// byValuesOfRows restates a comparison with a row subquery as one of two rows of values, whose pairs the corrections then see. It
+// gives nil for any other expression.
+func (in isolator) byValuesOfRows(ctx *sql.Context, e sql.Expression, isolate plantree.Replacer) (sql.Expression, error) {
+	isRowSubquery := func(e sql.Expression) bool { return plantree.IsOfType[*plan.Subquery](e) && types.IsTuple(e.Type(ctx)) }
+	if _, compares := e.(expression.Comparer); !compares || !slices.ContainsFunc(e.Children(), isRowSubquery) {
+		return nil, nil
+	}
+	sides, _, err := isolate.InEach(ctx, e.Children())
+	if err != nil {
+		return nil, err
+	}
+	if e, err = e.WithChildren(ctx, typing.AsRow(ctx, sides[0]), typing.AsRow(ctx, sides[1])); err != nil {
+		return nil, err
+	}
+	return in.planned(ctx, e)
 }
 
 // isolate plans a subquery of the holder's. It also returns the columns and aggregates that the holder must be given.

@@ -145,7 +145,8 @@ func (o Operand) Number(ctx *sql.Context) *apd.Decimal {
 	case time.Time, types.Timespan:
 		text = text[:1] + strings.NewReplacer("-", "", " ", "", ":", "").Replace(text[1:])
 	case string, []byte:
-		text, _ = types.TruncateStringToDouble(text)
+		number, _ := coerce.LeadingNumber(text)
+		return number
 	}
 	number, _, err := apd.NewFromString(text)
 	if err != nil || number.Form != apd.Finite {

@@ -4,14 +4,17 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -51,6 +54,11 @@ func fitNumber(ctx *sql.Context, number, constant sql.Expression) (_, _ sql.Expr
 	if coerce.IsMember(own) && (types.IsDecimal(given) || types.IsFloat(given)) { // which the engine would round
 		return Converted{number, types.Float64}, constant, transform.NewTree
 	}
+	if !hook.IsDefining(ctx) {
+		if exact := exactBound(ctx, number, constant); exact != nil {
+			return number, exact, transform.NewTree
+		}
+	}
 	if !types.IsNumber(own) || types.IsBit(own) || types.IsYear(own) ||
 		!types.IsText(given) && !(types.IsFloat(own) && types.IsDecimal(given)) &&
 			!(types.IsDecimal(own) && types.IsFloat(given)) {
@@ -82,6 +90,41 @@ func fitNumber(ctx *sql.Context, number, constant sql.Expression) (_, _ sql.Expr
 		number = Converted{number, types.Float64}
 	}
 	return number, expression.NewLiteral(double, types.Float64), transform.NewTree
+}
+
+// exactBound restates a constant beside a column of numbers, so that an index is searched for just what a scan compares with. It is
+// nil if the constant may stay. The engine misreads some texts, and wraps a DOUBLE at the end of the integers around.
+func exactBound(ctx *sql.Context, column, constant sql.Expression) sql.Expression {
+	const exactDoubles = 1 << 53
+	own, given := column.Type(ctx), constant.Type(ctx)
+	isWhole := types.IsInteger(own)
+	if !plantree.IsOfType[*expression.GetField](column) || !types.IsNumber(own) ||
+		!types.IsTextOnly(given) && !(isWhole && types.IsFloat(given)) {
+		return nil
+	}
+	value, err := constant.Eval(ctx, nil)
+	if value == nil || err != nil {
+		return nil
+	}
+	if text, isText := value.(string); isText && (plainDecimal.MatchString(text) || integerLiteral(text) != nil) {
+		return nil
+	}
+	read, err := coerce.NumberOf(ctx, value, given)
+	if err != nil {
+		return nil
+	}
+	switch double := read.Float(ctx); {
+	case isWhole && math.Abs(double) >= exactDoubles:
+		digits := strconv.FormatFloat(min(max(double, -beyondIntegers), beyondIntegers), 'f', 0, 64)
+		if whole := integerLiteral(digits); whole != nil {
+			return whole
+		}
+		beyond, _, _ := apd.NewFromString(digits)
+		return expression.NewLiteral(beyond, types.InternalDecimalType)
+	case types.IsTextOnly(given):
+		return expression.NewLiteral(double, types.Float64)
+	}
+	return nil
 }
 
 // integerLiteral is nil unless the text is an integer of 64 bits, which may have a fraction of zeros.

@@ -10,6 +10,41 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
+// inEveryForm changes each pair of operands that an expression compares: as =, < and their kin do, alone or in rows, and as
+// BETWEEN, IN and CASE do. Those are spelt out as plain comparisons if a pair changes.
+func inEveryForm(
+	ctx *sql.Context, e sql.Expression,
+	change func(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity),
+) (sql.Expression, transform.TreeIdentity, error) {
+	inPart := func(ctx *sql.Context, part sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		return inEveryForm(ctx, part, change)
+	}
+	switch e := e.(type) {
+	case *expression.Between:
+		return byParts(ctx, e, inPart, AllOf, boundsOf(e))
+	case *expression.Case:
+		if e.Expr != nil {
+			return byBranches(ctx, e, inPart)
+		}
+	case *expression.InTuple:
+		if list, _ := e.Right().(expression.Tuple); len(list) > 0 && !plantree.Draws(e.Left()) {
+			return byParts(ctx, e, inPart, anyOf, Equalities(e.Left(), list))
+		}
+	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
+		*expression.GreaterThan, *expression.GreaterThanOrEqual:
+		sides := e.Children()
+		left, right, same := EachPair(AsRow(ctx, sides[0]), AsRow(ctx, sides[1]),
+			func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+				return change(ctx, left, right)
+			})
+		if same == transform.NewTree {
+			changed, err := e.WithChildren(ctx, left, right)
+			return changed, same, err
+		}
+	}
+	return e, transform.SameTree, nil
+}
+
 // byParts replaces an expression by the comparisons that it is made of, if a correction changes one of them.
 func byParts(
 	ctx *sql.Context, whole sql.Expression, correct transform.ExprFunc, join func(...sql.Expression) sql.Expression,

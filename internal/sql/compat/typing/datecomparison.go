@@ -154,10 +154,9 @@ func compareCasesAsDates(ctx *sql.Context, c *expression.Case) (sql.Expression, 
 		return c, transform.SameTree, nil
 	}
 	hasMoment := func(b expression.CaseBranch) bool { return scalar.IsMoment(b.Cond.Type(ctx)) }
-	if typ := c.Expr.Type(
-		ctx,
-	); !scalar.IsMoment(typ) &&
-		!(types.IsJSON(typ) && slices.ContainsFunc(c.Branches, hasMoment)) {
+	typ := c.Expr.Type(ctx)
+	yieldsToMoments := types.IsJSON(typ) || KindOf(typ) == NumberKind && !hook.IsDefining(ctx)
+	if !scalar.IsMoment(typ) && !(yieldsToMoments && slices.ContainsFunc(c.Branches, hasMoment)) {
 		return c, transform.SameTree, nil
 	}
 	branches := slices.Clone(c.Branches)

@@ -30,7 +30,7 @@ func compareDocumentsAlone(ctx *sql.Context, e sql.Expression) (sql.Expression, 
 	if !types.IsTuple(comparison.Left().Type(ctx)) {
 		return e, transform.SameTree, nil
 	}
-	left, right := ColumnsOfRow(asRow(ctx, comparison.Left())), ColumnsOfRow(asRow(ctx, comparison.Right()))
+	left, right := ColumnsOfRow(AsRow(ctx, comparison.Left())), ColumnsOfRow(AsRow(ctx, comparison.Right()))
 	if len(left) < 2 || len(left) != len(right) || !functions.HasDocument(ctx, slices.Concat(left, right)) {
 		return e, transform.SameTree, nil
 	}

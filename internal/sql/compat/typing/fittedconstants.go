@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -102,6 +103,9 @@ func fitConstant(ctx *sql.Context, column, constant sql.Expression) (_, _ sql.Ex
 		return column, constant, transform.SameTree
 	}
 	typ := constant.Type(ctx)
+	if types.IsYear(column.Type(ctx)) && types.IsTime(typ) && !hook.IsDefining(ctx) {
+		return fitConstant(ctx, column, function.NewYear(ctx, constant))
+	}
 	if typ.Equals(column.Type(ctx)) || !types.IsNumber(typ) && !types.IsText(typ) {
 		return column, constant, transform.SameTree
 	}
@@ -133,6 +137,9 @@ func fitConstant(ctx *sql.Context, column, constant sql.Expression) (_, _ sql.Ex
 func fitBits(
 	ctx *sql.Context, column, constant sql.Expression, value any,
 ) (_, _ sql.Expression, same transform.TreeIdentity) {
+	if types.IsFloat(constant.Type(ctx)) && !hook.IsDefining(ctx) {
+		return Converted{column, types.Float64}, constant, transform.NewTree
+	}
 	typ := column.Type(ctx)
 	_, inRange, err := typ.Convert(ctx, value)
 	bytes, isBytes := value.([]byte)

@@ -161,7 +161,7 @@ func mendKinds(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tr
 // mendOrder puts an ENUM or a SET before or after a text, or one of its own type, by its name. The engine goes by its
 // number.
 func mendOrder(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
-	left, right, same := EachPair(asRow(ctx, comparison.Left()), asRow(ctx, comparison.Right()),
+	left, right, same := EachPair(AsRow(ctx, comparison.Left()), AsRow(ctx, comparison.Right()),
 		func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 			a, b := KindOf(left.Type(ctx)), KindOf(right.Type(ctx))
 			if named := []kind{textKind, memberKind}; !slices.Contains(named, a) || !slices.Contains(named, b) ||
@@ -249,9 +249,9 @@ func (c Converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case err != nil || types.IsText(c.typ):
 		return text, err
 	case types.IsFloat(c.typ):
-		return leadingNumber(ctx, text)
+		return c.leadingNumber(ctx, text)
 	case types.IsDecimal(c.typ):
-		return besideIntegers(ctx, text)
+		return c.besideIntegers(ctx, text)
 	}
 	if date, ok := (scalar.Operand{Value: text, Typ: types.LongText}).Date(ctx); ok {
 		return scalar.FitDate(date, c.typ), nil
@@ -259,14 +259,19 @@ func (c Converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return types.ZeroTime, nil // as in MySQL, a text that is no date comes before all dates
 }
 
-func leadingNumber(ctx *sql.Context, text string) (any, error) {
-	return expression.NewConvert(expression.NewLiteral(text, types.LongText), expression.ConvertToDouble).Eval(ctx, nil)
+func (c Converted) leadingNumber(ctx *sql.Context, text string) (any, error) {
+	if plantree.IsOfType[readByEngine](c.Expression) {
+		return expression.NewConvert(expression.NewLiteral(text, types.LongText), expression.ConvertToDouble).Eval(ctx, nil)
+	}
+	return scalar.CastValue(ctx, text, types.LongText, types.Float64)
 }
 
+// beyondIntegers is greater than any of 64 bits.
+const beyondIntegers = 1e20
+
 // besideIntegers gives a decimal that compares with any integer of 64 bits as the text does.
-func besideIntegers(ctx *sql.Context, text string) (any, error) {
-	const beyondIntegers = 1e20
-	value, err := leadingNumber(ctx, text)
+func (c Converted) besideIntegers(ctx *sql.Context, text string) (any, error) {
+	value, err := c.leadingNumber(ctx, text)
 	if err != nil {
 		return nil, err
 	}

@@ -27,8 +27,8 @@ type nullIf struct {
 	typ sql.Type
 	// rounding is set if the two are compared to so many places, as floats that declare some are.
 	rounding *[2]withPlaces
-	// numbersMember is set by MemberFractions.
-	numbersMember bool
+	// comparesAsStatement is set outside a table's definition: see NumberPairs.
+	comparesAsStatement bool
 }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -48,7 +48,7 @@ func (n nullIf) Type(ctx *sql.Context) sql.Type {
 
 func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := newNullIf(ctx, children[0], children[1]).(nullIf)
-	changed.rounding, changed.numbersMember = n.rounding, n.numbersMember
+	changed.rounding, changed.comparesAsStatement = n.rounding, n.comparesAsStatement
 	return changed, nil
 }
 
@@ -66,9 +66,6 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		left, right = n.rounding[0].of(value), n.rounding[1].of(n.RightChild)
 		same = transform.NewTree
 	}
-	if same == transform.SameTree && n.numbersMember {
-		left, right, same = numberedPair(ctx, value, n.RightChild)
-	}
 	if same == transform.SameTree {
 		left, right, same = orderedPairs(ctx, value, n.RightChild)
 	}
@@ -77,6 +74,11 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	if same == transform.SameTree {
 		left, right, same = datePair(ctx, false, nil)(left, right)
+	}
+	if n.comparesAsStatement {
+		if a, b, pair := asOneNumberType(ctx, left, right); pair == transform.NewTree {
+			left, right, same = a, b, pair
+		}
 	}
 	if same == transform.NewTree {
 		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null), value).

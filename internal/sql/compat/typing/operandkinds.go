@@ -18,8 +18,7 @@ import (
 )
 
 // The engine cannot take a TIME or a document for a condition, misspells most values that are not texts for LIKE and
-// some functions, and compares a signed
-// with an unsigned BIGINT as DOUBLEs.
+// some functions. Its comparisons of numbers are mended here only for a table's definition: a statement has NumberPairs.
 func OperandKinds() hook.Correction {
 	return hook.Correction{Name: "operandkinds", Expression: castOperands}
 }
@@ -88,7 +87,7 @@ func withDocumentsTested(ctx *sql.Context, logic sql.Expression) (sql.Expression
 
 // pairsWithTimes spells out a <=> of two rows that have a time, of which the engine makes NULL if its partner is NULL.
 func pairsWithTimes(ctx *sql.Context, comparison expression.Comparer) (pairs []sql.Expression) {
-	left, right := ColumnsOfRow(asRow(ctx, comparison.Left())), ColumnsOfRow(asRow(ctx, comparison.Right()))
+	left, right := ColumnsOfRow(AsRow(ctx, comparison.Left())), ColumnsOfRow(AsRow(ctx, comparison.Right()))
 	isTime := func(e sql.Expression) bool { return coerce.IsTimespan(e.Type(ctx)) }
 	if len(left) > 1 && len(left) == len(right) && slices.ContainsFunc(slices.Concat(left, right), isTime) {
 		for i := range left {

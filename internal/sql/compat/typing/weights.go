@@ -31,7 +31,7 @@ func WeighRows(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tr
 
 // mendComparison is for <=> and for rows, where the engine heeds a collation only if both sides have the same type.
 func mendComparison(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
-	left, right, same := byWeights(ctx, asRow(ctx, comparison.Left()), asRow(ctx, comparison.Right()))
+	left, right, same := byWeights(ctx, AsRow(ctx, comparison.Left()), AsRow(ctx, comparison.Right()))
 	if same == transform.SameTree {
 		return comparison, same, nil
 	}
@@ -39,8 +39,8 @@ func mendComparison(ctx *sql.Context, comparison expression.Comparer) (sql.Expre
 	return mended, same, err
 }
 
-// asRow lets each value of a row subquery have its own collation.
-func asRow(ctx *sql.Context, e sql.Expression) sql.Expression {
+// AsRow lets each value of a row subquery have its own collation.
+func AsRow(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if parts := scalar.PartsOfRow(ctx, e); len(parts) > 1 && !plantree.HasPart(ctx, e, plantree.IsVolatileExpression) {
 		return expression.Tuple(parts)
 	}
