@@ -10,7 +10,7 @@
 
 **Cause.** `UPPER` and `LOWER` take no notice of the collation.
 
-**Fix.** Queries have the Turkish cases (`compat/functions/turkishcases.go`), and use no index on such an expression. A table's
+**Fix.** Queries have the Turkish cases (`compat/functions/lettercases.go`), and use no index on such an expression. A table's
 definition keeps the ordinary ones, since Dolt and earlier releases have those. A first try changed both, and was taken out: stored rows
 under an index on `LOWER(name)` could no longer be changed or deleted, and a unique stored `UPPER` column took a second row with
 the same name.

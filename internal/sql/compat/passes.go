@@ -144,7 +144,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		// before it.
 		typing.DocumentRows(),
 		typing.InList(),
-		functions.TurkishCases(),
+		functions.LetterCases(),
 		typing.Kinds(),
 		typing.DecimalDigits(),
 		tabledef.Definitions(),

@@ -126,8 +126,7 @@ func CheckCharacters(text string, typ sql.Type) error {
 		if r < utf8.RuneSelf {
 			continue
 		}
-		replaced := charset.Encoder().EncodeReplaceUnknown([]byte(string(r)))
-		if kept, _ := charset.Encoder().Decode(replaced); string(kept) != string(r) {
+		if kept, _ := charset.Encoder().Decode(Encoded(string(r), charset)); string(kept) != string(r) {
 			return mysql.NewSQLError(mysql.ERTruncatedWrongValueForField, mysql.SSUnknownSQLState,
 				"the character set %s has no %q; convert the column to utf8mb4", charset, r)
 		}

@@ -89,7 +89,22 @@ func Bytes(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 	if charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_binary || charset.Encoder() == nil {
 		return text, nil
 	}
-	return string(charset.Encoder().EncodeReplaceUnknown([]byte(text))), nil
+	return string(Encoded(text, charset)), nil
+}
+
+// Encoded gives a text's bytes in a character set, with a question mark for each character that it lacks. It goes by characters,
+// since the engine swallows what follows an unknown one near the end of a text.
+func Encoded(text string, charset sql.CharacterSetID) []byte {
+	encoder, encoded := charset.Encoder(), make([]byte, 0, len(text))
+	for rest := []byte(text); len(rest) > 0; {
+		_, size := utf8.DecodeRune(rest)
+		character, known := encoder.EncodeRune(rest[:size])
+		if !known {
+			character, _ = encoder.EncodeRune([]byte("?"))
+		}
+		encoded, rest = append(encoded, character...), rest[size:]
+	}
+	return encoded
 }
 
 // Decoded reads bytes as a text of a character set, and gives that in UTF-8.

@@ -225,10 +225,10 @@ func (t castTarget) toBytes(a *formulaArgs) any {
 // toText gives NULL for bytes that are not of the character set, and a question mark for a character that it lacks.
 func (t castTarget) toText(a *formulaArgs) any {
 	text, charset := a.text(0), a.call.typ.(sql.StringType).CharacterSet()
-	if encoder := charset.Encoder(); charset != sql.CharacterSet_utf8mb4 && encoder != nil {
+	if charset != sql.CharacterSet_utf8mb4 && charset.Encoder() != nil {
 		data := []byte(text)
 		if !coerce.IsBinary(a.call.argTypes[0]) {
-			data = encoder.EncodeReplaceUnknown(data)
+			data = coerce.Encoded(text, charset)
 		}
 		var valid bool
 		if text, valid = coerce.Decoded(string(data), charset); !valid {

@@ -42,8 +42,8 @@ type Formula struct {
 	namesCharset bool
 	// castLength is the length that a cast names, if it is positive.
 	castLength int
-	// heedsLanguage marks one whose letters are those of a Turkish collation.
-	heedsLanguage bool
+	// cases is for UPPER and LOWER.
+	cases caseRule
 	// counts are the positions of the arguments that Evaluate reads as integers.
 	counts []int
 	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.
@@ -240,7 +240,7 @@ func (c *FormulaCall) print(args []string) string {
 	if c.format != nil {
 		return c.format(args)
 	}
-	if c.isTurkish() { // so that the planner does not take it for the expression of an index, which is in lower case
+	if ChangesCase(c) && c.cases != ordinaryCases && HasTurkishCases(c.typ) { // so that the planner does not take it for the expression of an index, which is in lower case
 		return unspaced(strings.ToUpper(c.Name))(args)
 	}
 	if c.Evaluate != nil {

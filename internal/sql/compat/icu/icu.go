@@ -24,20 +24,6 @@ type Pattern struct {
 // MaxSourceBytes bounds the work of compiling, which cannot be stopped.
 const MaxSourceBytes = 256 << 10
 
-const (
-	wordMembers  = `\pL\pM\p{Nl}\p{Nd}\p{Pc}`
-	spaceMembers = `\t-\r\x{85}\pZ`
-)
-
-// classes has the members of those that go beyond ASCII in ICU.
-var classes = map[string]string{
-	`\w`: wordMembers, `\d`: `\p{Nd}`, `\s`: spaceMembers, `\h`: `\t\p{Zs}`, `\v`: `\n-\r\x{85}\x{2028}\x{2029}`,
-	"[:word:]": wordMembers, "[:digit:]": `\p{Nd}`, "[:space:]": spaceMembers, "[:blank:]": `\t\p{Zs}`,
-	"[:alpha:]": `\pL\p{Nl}`, "[:alnum:]": `\pL\p{Nl}\p{Nd}`, "[:upper:]": `\p{Lu}`, "[:lower:]": `\p{Ll}`,
-	"[:punct:]": `\pP`, "[:cntrl:]": `\p{Cc}`, "[:graph:]": `\pL\pM\pN\pP\pS`, "[:print:]": `\pL\pM\pN\pP\pS\p{Zs}`,
-	"[:xdigit:]": `\p{Nd}a-fA-F`,
-}
-
 // pieces are quotations, escapes, named classes, the start of a set, operators on sets, and single characters.
 var pieces = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|\z)|\\u[[:xdigit:]]{4}|\\.|\[:[a-z]+:\]|\[\^?\]?|&&|--|.`)
 
