@@ -101,7 +101,10 @@ func reproject(a *arguments) any {
 		return g
 	case from == srs.WGS84 && to == webMercator:
 		return a.inRange(moveVertices(orientRings(g, eastwardInDegrees), func(p types.Point) types.Point {
-			north := radius * math.Atanh(math.Sin(p.Y*math.Pi/180))
+			north := radius * math.Asinh(math.Tan(p.Y*math.Pi/180))
+			if math.Abs(p.Y) == 90 { // which has no place on the map
+				north = math.Inf(1)
+			}
 			return types.Point{X: p.X * metresPerDegree, Y: north}
 		}).SetSRID(to))
 	case from == webMercator && to == srs.WGS84:

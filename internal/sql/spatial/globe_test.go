@@ -81,3 +81,36 @@ func TestAShapeThatIsCutAtTheDateLineIsOneArea(t *testing.T) {
 		assert.Equal(t, c[3], conn.Ask(onGlobe(c[0], c[1], c[2])), c)
 	}
 }
+
+// oceanNorthOf is cut at the date line, crosses the pole by one edge, and has rows of square islands of one degree.
+func oceanNorthOf(coast, islands int) string {
+	ocean := "POLYGON(("
+	for east := -180; east <= 180; east += 10 {
+		ocean += fmt.Sprintf("%d %d,", coast, east)
+	}
+	ocean += fmt.Sprintf("90 180,90 -180,%d -180)", coast)
+	for i := range islands {
+		north, east := coast+10+i/100*2, -150+i%100*2
+		ocean += fmt.Sprintf(",(%d %d,%[1]d %[4]d,%[3]d %[4]d,%[3]d %[2]d,%[1]d %[2]d)", north, east, north+1, east+1)
+	}
+	return ocean + ")"
+}
+
+func TestAnOceanHasTheAreaOfWhatItContains(t *testing.T) {
+	conn := compattest.Ours(t).Connect(t)
+	for coast, millions := range map[int]string{-60: "476", 0: "255", 60: "34"} {
+		assert.Equal(t, millions, conn.Ask("SELECT ROUND(ST_Area(ST_GeomFromText('"+oceanNorthOf(coast, 0)+"', 4326)) / 1e12)"), coast)
+	}
+}
+
+// With an overlay for each island, this takes many minutes.
+func TestAnOceanWithManyIslandsIsRelated(t *testing.T) {
+	conn, ocean := compattest.Ours(t).Connect(t), oceanNorthOf(-60, 1500)
+	assert.Equal(t, "0", conn.Ask(onGlobe("ST_Contains", ocean, "POLYGON((-51 -152,-51 -149.5,-49.5 -149.5,-49.5 -152,-51 -152))")))
+	assert.Equal(t, "1", conn.Ask(onGlobe("ST_Touches", ocean, "POLYGON((-50 -150,-50 -149,-49 -149,-49 -150,-50 -150))")))
+}
+
+func TestAPlaceBesideThePoleIsProjected(t *testing.T) {
+	conn := compattest.Ours(t).Connect(t)
+	assert.Equal(t, "-129", conn.Ask("SELECT ROUND(ST_Y(ST_Transform(ST_GeomFromText('POINT(-89.9999998 0)', 4326), 3857)) / 1e6)"))
+}

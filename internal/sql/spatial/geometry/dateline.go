@@ -1,11 +1,13 @@
 package geometry
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/peterstace/simplefeatures/geom"
+	"github.com/peterstace/simplefeatures/rtree"
 )
 
 // World maps cut a country at the date line, as GeoJSON asks: its parts have edges along 180 and along -180. On the
@@ -81,26 +83,72 @@ func sew(drawn geom.Geometry) (geom.Geometry, error) {
 // sewPolygon is for one that meets itself, as Antarctica does on its way to the pole. A drawing touches only at shared
 // vertices, so its rings fall into simple loops there, and the polygon is what an odd number of those enclose.
 func sewPolygon(polygon geom.Polygon) (area geom.Geometry, err error) {
+	var loops []geom.Polygon
 	for _, ring := range polygon.DumpRings() {
-		var open []types.Point
-		at := map[types.Point]int{}
-		for _, p := range vertices(ring.AsGeometry()) {
-			start, closes := at[p]
-			if !closes {
-				at[p], open = len(open), append(open, p)
-				continue
-			}
-			if loop := append(slices.Clone(open[start:]), p); len(loop) >= 4 {
-				enclosed := libraryPolygon(types.Polygon{Lines: []types.LineString{{Points: loop}}})
-				if area, err = geom.SymmetricDifference(area, enclosed.AsGeometry()); err != nil {
+		loops = appendLoops(loops, vertices(ring.AsGeometry()))
+	}
+	// An overlay costs as much as both sides have vertices, so the many islands go in together.
+	slices.SortStableFunc(loops, func(a, b geom.Polygon) int { return cmp.Compare(a.Envelope().Area(), b.Envelope().Area()) })
+	layers := layersOf(loops)
+	for len(layers) > 1 {
+		var joined []geom.Geometry
+		for pair := range slices.Chunk(layers, 2) {
+			if area = pair[0]; len(pair) == 2 {
+				if area, err = geom.SymmetricDifference(area, pair[1]); err != nil {
 					return area, err
 				}
 			}
-			for _, passed := range open[start+1:] {
-				delete(at, passed)
-			}
-			open = open[:start+1]
+			joined = append(joined, area)
 		}
+		layers = joined
+	}
+	if len(layers) == 1 {
+		area = layers[0]
 	}
 	return area, nil
+}
+
+func appendLoops(loops []geom.Polygon, ring []types.Point) []geom.Polygon {
+	var open []types.Point
+	at := map[types.Point]int{}
+	for _, p := range ring {
+		start, closes := at[p]
+		if !closes {
+			at[p], open = len(open), append(open, p)
+			continue
+		}
+		if loop := append(slices.Clone(open[start:]), p); len(loop) >= 4 {
+			loops = append(loops, libraryPolygon(types.Polygon{Lines: []types.LineString{{Points: loop}}}))
+		}
+		for _, passed := range open[start+1:] {
+			delete(at, passed)
+		}
+		open = open[:start+1]
+	}
+	return loops
+}
+
+// layersOf sorts loops into few multipolygons, in each of which no two have boxes that meet.
+func layersOf(loops []geom.Polygon) []geom.Geometry {
+	boxes := make([]rtree.BulkItem, len(loops))
+	for i, loop := range loops {
+		boxes[i].Box, _ = loop.Envelope().AsBox() // a loop is not empty
+		boxes[i].RecordID = i
+	}
+	index, layerOf := rtree.BulkLoad(slices.Clone(boxes)), make([]int, len(loops))
+	var layers [][]geom.Polygon
+	for i, loop := range loops {
+		taken := make([]bool, len(layers)+1)
+		_ = index.RangeSearch(boxes[i].Box, func(other int) error {
+			if other < i {
+				taken[layerOf[other]] = true
+			}
+			return nil
+		}) // it fails only if the visit does
+		if layerOf[i] = slices.Index(taken, false); layerOf[i] == len(layers) {
+			layers = append(layers, nil)
+		}
+		layers[layerOf[i]] = append(layers[layerOf[i]], loop)
+	}
+	return each(layers, func(layer []geom.Polygon) geom.Geometry { return geom.NewMultiPolygon(layer).AsGeometry() })
 }

@@ -52,11 +52,24 @@ func ringArea(globe *srs.Globe, ring []types.Point) float64 {
 	for a, b := range edges(ring) {
 		turn += eastward(a.X, b.X)
 	}
-	area, hemisphere := math.Abs(areaToEquator(globe, ring)), 2*math.Pi*zoneArea(globe, 90)
-	if math.Abs(turn) > 180 {
-		return math.Abs(hemisphere - area)
+	area, hemisphere := areaToEquator(globe, ring), 2*math.Pi*zoneArea(globe, 90)
+	if math.Abs(turn) <= 180 {
+		return math.Abs(area)
 	}
-	return area
+	// It goes around the axis. As for locate, it has the pole that it visits, and otherwise the nearer one.
+	if turn < 0 {
+		area = -area
+	}
+	visits := func(pole float64) bool {
+		return slices.ContainsFunc(ring, func(p types.Point) bool { return p.Y == pole })
+	}
+	switch north, south := visits(90), visits(-90); {
+	case north && !south:
+		return hemisphere - area
+	case south && !north:
+		return hemisphere + area
+	}
+	return math.Abs(hemisphere - math.Abs(area))
 }
 
 // areaToEquator is the signed area between a path and the equator. It cuts the edges into pieces that are short enough
