@@ -177,6 +177,7 @@ Read [the architecture](../docs/architecture.md) before these.
 - [what-the-fixes-cost](what-the-fixes-cost.md): lag, reads and joins before and after the first long run of fixes
 - [a-farewell](a-farewell.md): why two voters of three may go on after a clean stop, and not after a crash
 - [sql-by-stage](sql-by-stage.md): twelve packages and one list of passes
+- [one-type-for-two-numbers](one-type-for-two-numbers.md): one rule for the numbers of every form of comparison
 - [one-rule-of-collations](one-rule-of-collations.md): one pass derives the collation of every text
 - [keys-in-two-orders](keys-in-two-orders.md): trees that releases of Dolt order differently, with nothing to mark it
 - [sealed-tables](sealed-tables.md): a table names the trees that need no check, and who can forge that

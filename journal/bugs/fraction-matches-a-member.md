@@ -9,7 +9,7 @@
 
 **Cause.** The engine converts the number to the member's type.
 
-**Fix.** A statement compares the member's number (`typing/memberfractions.go`). A stored definition keeps Dolt's meaning, by which its
+**Fix.** A statement compares the member's number (`typing/numberpairs.go`). A stored definition keeps Dolt's meaning, by which its
 values and keys were computed, and a new one is refused and told to use `=`.
 
 **Test.** `memberfractions_test.go` in `internal/sql/compat`.

@@ -143,10 +143,17 @@ func (in isolator) byValuesOfRows(ctx *sql.Context, e sql.Expression, isolate pl
 	if err != nil {
 		return nil, err
 	}
-	if e, err = e.WithChildren(ctx, typing.AsRow(ctx, sides[0]), typing.AsRow(ctx, sides[1])); err != nil {
+	byValues, err := e.WithChildren(ctx, typing.AsRow(ctx, sides[0]), typing.AsRow(ctx, sides[1]))
+	if err != nil {
 		return nil, err
 	}
-	return in.planned(ctx, e)
+	if plantree.IsOfType[*expression.NullSafeEquals](e) && isRowSubquery(e.Children()[0]) != isRowSubquery(e.Children()[1]) {
+		call, _ := sides[slices.IndexFunc(e.Children(), isRowSubquery)].(scalar.ValueCall)
+		if !call.Isolated.Volatile {
+			byValues = expression.NewAnd(hasRow{call}, byValues)
+		}
+	}
+	return in.planned(ctx, byValues)
 }
 
 // isolate plans a subquery of the holder's. It also returns the columns and aggregates that the holder must be given.
@@ -205,6 +212,21 @@ func (in isolator) optimize(ctx *sql.Context, body sql.Node) (_ sql.Node, err er
 		}
 	}
 	return body, nil
+}
+
+// hasRow tells a subquery without a row from one with a row of NULLs. It shares its answer with the calls for that row's values.
+type hasRow struct{ scalar.ValueCall }
+
+func (h hasRow) Type(*sql.Context) sql.Type { return types.Boolean }
+
+func (h hasRow) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	h.SubqueryCall = h.With(children)
+	return h, nil
+}
+
+func (h hasRow) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	values, err := h.ValueCall.Eval(ctx, row)
+	return values != nil, err
 }
 
 // existsCall is EXISTS.

@@ -60,7 +60,7 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 	corrected, allSame := written, transform.SameTree
 	for _, correct := range []transform.ExprFunc{
 		typing.CastOperandsToBytes, typing.PlanDatesOfExpression, underListedCollation, typing.FitConstants, typing.ExactIn,
-		functions.SettleChoices, inheritCollation, typing.WeighRows, typing.CompareInTextOrder, typing.KeepStoredReading,
+		functions.SettleChoices, inheritCollation, typing.WeighRows, typing.CompareInTextOrder,
 	} {
 		next, same, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {

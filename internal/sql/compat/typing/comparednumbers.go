@@ -3,6 +3,7 @@ package typing
 import (
 	"math"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,6 +93,8 @@ func fitNumber(ctx *sql.Context, number, constant sql.Expression) (_, _ sql.Expr
 	return number, expression.NewLiteral(double, types.Float64), transform.NewTree
 }
 
+var plainNumber = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)\s*$`)
+
 // exactBound restates a constant beside a column of numbers, so that an index is searched for just what a scan compares with. It is
 // nil if the constant may stay. The engine misreads some texts, and wraps a DOUBLE at the end of the integers around.
 func exactBound(ctx *sql.Context, column, constant sql.Expression) sql.Expression {
@@ -106,7 +109,7 @@ func exactBound(ctx *sql.Context, column, constant sql.Expression) sql.Expressio
 	if value == nil || err != nil {
 		return nil
 	}
-	if text, isText := value.(string); isText && (plainDecimal.MatchString(text) || integerLiteral(text) != nil) {
+	if text, isText := value.(string); isText && (plainNumber.MatchString(text) || integerLiteral(text) != nil) {
 		return nil
 	}
 	read, err := coerce.NumberOf(ctx, value, given)

@@ -249,9 +249,9 @@ func (c Converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	case err != nil || types.IsText(c.typ):
 		return text, err
 	case types.IsFloat(c.typ):
-		return c.leadingNumber(ctx, text)
+		return scalar.CastValue(ctx, text, types.LongText, types.Float64)
 	case types.IsDecimal(c.typ):
-		return c.besideIntegers(ctx, text)
+		return besideIntegers(ctx, text)
 	}
 	if date, ok := (scalar.Operand{Value: text, Typ: types.LongText}).Date(ctx); ok {
 		return scalar.FitDate(date, c.typ), nil
@@ -259,19 +259,12 @@ func (c Converted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	return types.ZeroTime, nil // as in MySQL, a text that is no date comes before all dates
 }
 
-func (c Converted) leadingNumber(ctx *sql.Context, text string) (any, error) {
-	if plantree.IsOfType[readByEngine](c.Expression) {
-		return expression.NewConvert(expression.NewLiteral(text, types.LongText), expression.ConvertToDouble).Eval(ctx, nil)
-	}
-	return scalar.CastValue(ctx, text, types.LongText, types.Float64)
-}
-
 // beyondIntegers is greater than any of 64 bits.
 const beyondIntegers = 1e20
 
 // besideIntegers gives a decimal that compares with any integer of 64 bits as the text does.
-func (c Converted) besideIntegers(ctx *sql.Context, text string) (any, error) {
-	value, err := c.leadingNumber(ctx, text)
+func besideIntegers(ctx *sql.Context, text string) (any, error) {
+	value, err := scalar.CastValue(ctx, text, types.LongText, types.Float64)
 	if err != nil {
 		return nil, err
 	}

@@ -27,8 +27,8 @@ type nullIf struct {
 	typ sql.Type
 	// rounding is set if the two are compared to so many places, as floats that declare some are.
 	rounding *[2]withPlaces
-	// comparesAsStatement is set outside a table's definition: see NumberPairs.
-	comparesAsStatement bool
+	// pairsNumbers is set by NumberPairs.
+	pairsNumbers bool
 }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -48,7 +48,7 @@ func (n nullIf) Type(ctx *sql.Context) sql.Type {
 
 func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := newNullIf(ctx, children[0], children[1]).(nullIf)
-	changed.rounding, changed.comparesAsStatement = n.rounding, n.comparesAsStatement
+	changed.rounding, changed.pairsNumbers = n.rounding, n.pairsNumbers
 	return changed, nil
 }
 
@@ -75,7 +75,7 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if same == transform.SameTree {
 		left, right, same = datePair(ctx, false, nil)(left, right)
 	}
-	if n.comparesAsStatement {
+	if n.pairsNumbers {
 		if a, b, pair := asOneNumberType(ctx, left, right); pair == transform.NewTree {
 			left, right, same = a, b, pair
 		}

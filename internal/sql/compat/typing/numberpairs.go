@@ -14,21 +14,32 @@ import (
 
 // NumberPairs gives one type to each two operands that are compared as numbers, in every form of comparison. Left to itself the
 // engine compares wide integers of two types as DOUBLEs, a float with a decimal as decimals, and reads '12E' as 0 and 'NaN' as no
-// number. A table's definition keeps the meaning by which its values and keys were stored.
+// number.
 func NumberPairs() hook.Correction {
 	return hook.Correction{
 		Name: "numberpairs",
 		Expression: func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 			if hook.IsDefining(ctx) {
-				return KeepStoredReading(ctx, e)
+				return e, transform.SameTree, nil
 			}
-			if n, ok := e.(nullIf); ok && !n.comparesAsStatement {
-				n.comparesAsStatement = true
-				return n, transform.NewTree, nil
-			}
-			return inEveryForm(ctx, e, asOneNumberType)
+			return pairNumbers(ctx, e)
 		},
 	}
+}
+
+// WithNumberPairs has a check or a formula compare numbers as a query does. The keys of a virtual column are computed without it, as
+// Dolt computes them.
+func WithNumberPairs(ctx *sql.Context, definition sql.Expression) (sql.Expression, error) {
+	paired, _, err := transform.Expr(ctx, definition, pairNumbers)
+	return paired, err
+}
+
+func pairNumbers(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if n, ok := e.(nullIf); ok && !n.pairsNumbers {
+		n.pairsNumbers = true
+		return n, transform.NewTree, nil
+	}
+	return inEveryForm(ctx, e, asOneNumberType)
 }
 
 // asOneNumberType leaves a pair alone that the engine compares rightly.
@@ -60,6 +71,8 @@ func besideNumber(ctx *sql.Context, number, other sql.Expression) (_, _ sql.Expr
 		}
 	case types.IsDecimal(own) && types.IsTextOnly(given) && isFixed(ctx, other):
 		return WithAllDigits(ctx, number), nearestDecimal.Of(ctx, other), transform.NewTree
+	case types.IsText(given) && types.IsDecimal(comparedAs(given, own)) && !scalar.IsConstant(ctx, number) && !scalar.IsConstant(ctx, other):
+		return number, Converted{other, types.InternalDecimalType}, transform.NewTree
 	case types.IsTextOnly(given), types.IsText(given) && !scalar.IsLiteralValue(other):
 		return as(types.Float64)
 	}
@@ -90,23 +103,4 @@ func inType(ctx *sql.Context, e sql.Expression, typ sql.Type) sql.Expression {
 		return e
 	}
 	return scalar.CastTo(e, typ)
-}
-
-// KeepStoredReading has a table's definition read a text as a number in the engine's way, as Dolt does.
-func KeepStoredReading(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if c, ok := e.(Converted); ok && types.IsNumber(c.typ) && types.IsText(c.Expression.Type(ctx)) {
-		if _, kept := c.Expression.(readByEngine); !kept {
-			return Converted{readByEngine{c.Expression}, c.typ}, transform.NewTree, nil
-		}
-	}
-	return e, transform.SameTree, nil
-}
-
-// readByEngine marks the text of a Converted.
-type readByEngine struct{ sql.Expression }
-
-func (r readByEngine) Children() []sql.Expression { return []sql.Expression{r.Expression} }
-
-func (r readByEngine) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return readByEngine{children[0]}, nil
 }

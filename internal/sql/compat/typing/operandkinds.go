@@ -18,7 +18,7 @@ import (
 )
 
 // The engine cannot take a TIME or a document for a condition, misspells most values that are not texts for LIKE and
-// some functions. Its comparisons of numbers are mended here only for a table's definition: a statement has NumberPairs.
+// some functions. Its comparisons of numbers are mended here only for the keys of virtual columns: all else has NumberPairs.
 func OperandKinds() hook.Correction {
 	return hook.Correction{Name: "operandkinds", Expression: castOperands}
 }

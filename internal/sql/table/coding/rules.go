@@ -21,8 +21,8 @@ type Rules struct {
 	// Values has each column's default or formula, and updates its ON UPDATE. Either may be nil.
 	Values, Updates []sql.Expression
 	Checks          []sql.Expression
-	// keyed has the formula of each virtual column as its indexes go by it. That heeds no places of a float, as Dolt and
-	// earlier releases do not.
+	// keyed has the formula of each virtual column as its indexes go by it. That heeds no places of a float, and compares numbers
+	// in the engine's way, as Dolt and earlier releases do.
 	keyed []sql.Expression
 	// Inputs has the positions that each of values reads.
 	Inputs [][]int
@@ -99,6 +99,9 @@ func (c *Coder) LoadRules(ctx *sql.Context) (*Rules, error) {
 			}
 		}
 		if all[i], err = typing.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+			return nil, err
+		}
+		if all[i], err = typing.WithNumberPairs(ctx, all[i]); err != nil {
 			return nil, err
 		}
 		if all[i], err = execution.AsItRuns(ctx, all[i]); err != nil {
