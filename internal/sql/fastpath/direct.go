@@ -220,6 +220,7 @@ func (s Statement) planFor(ctx *sql.Context, session Session, inputs []input) (p
 	var key planKey
 	for i := range inputs {
 		key[i].schema, key[i].name = inputs[i].reader.Layout().Addr, inputs[i].reader.Name()
+		key[i].isShort = inputs[i].reader.Layout().Whole != nil
 	}
 	s.mu.RLock()
 	p, known := s.plans[key]

@@ -18,6 +18,8 @@ import (
 type planKey [maxSources]struct {
 	schema chunk.Addr
 	name   string
+	// isShort tells apart the versions that have no use of some index.
+	isShort bool
 }
 
 // plan is a template fitted to its tables.

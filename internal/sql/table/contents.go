@@ -102,6 +102,9 @@ func (c *Contents) store(ctx context.Context, storage *edits.Storage) (*Contents
 	if err != nil {
 		return nil, err
 	}
+	if err := c.noteShortIndexes(ctx, storage.Source); err != nil {
+		return nil, err
+	}
 	c.storedSeal = c.seal()
 	message := serial.Table{
 		Schema: c.Layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.Artifacts,

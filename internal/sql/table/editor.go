@@ -38,7 +38,10 @@ func (t *Table) writable(ctx *sql.Context) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	return table, t.Root.checkWritable(ctx, t.name, table)
+	if err := t.Root.checkWritable(ctx, t.name, table); err != nil || table.Layout.Whole == nil {
+		return table, err
+	}
+	return t.completeIndexes(ctx, table)
 }
 
 // Truncate implements sql.TruncateableTable.

@@ -250,3 +250,26 @@ func TestVettingReportsWhicheverReadFails(t *testing.T) {
 		require.ErrorIs(t, err, errNoMoreChunks, "after %d reads", reads)
 	}
 }
+
+// Dolt's merge leaves the NULLs out of a unique index that only one side has.
+func TestAUniqueIndexWithoutItsNullsIsTakenAndMadeAgain(t *testing.T) {
+	for _, collation := range []string{"utf8mb4_0900_bin", "utf8mb4_0900_ai_ci"} {
+		f := tabletest.New(t)
+		whole := f.Commit(chunk.Addr{}, "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9), n INT, UNIQUE (code)) COLLATE "+collation,
+			"INSERT INTO t VALUES (1, 'a', 0), (2, NULL, 0), (3, NULL, 0), (4, 'b', 0)")
+		pulled := withEntries(f, whole, 1, func(entries []tree.Entry) []tree.Entry { return entries[2:] })
+		require.NoError(t, vet(f, pulled, whole))
+		for query, want := range map[string]string{
+			"SELECT COUNT(*) FROM t WHERE code IS NULL": "2", "SELECT id FROM t ORDER BY code, id LIMIT 1": "2",
+			"SELECT id FROM t WHERE code = 'b'": "4",
+		} {
+			require.Equal(t, want, f.Open(pulled).Ask(query), query)
+		}
+		require.Contains(t, f.Open(pulled).Ask("INSERT INTO t VALUES (5, 'a', 0)"), "duplicate")
+		for _, write := range []string{"UPDATE t SET n = 1 WHERE code IS NULL", "ALTER TABLE t ADD KEY (n)", "DELETE FROM t WHERE id = 2"} {
+			mended := f.Commit(pulled, write)
+			require.Equal(t, f.Commit(whole, write), mended, write)
+			require.NoError(t, vet(f, mended, pulled))
+		}
+	}
+}

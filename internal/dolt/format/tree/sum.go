@@ -13,7 +13,7 @@ import (
 type Measure struct {
 	// ID is a hash, which measures share only if they give the same bytes.
 	ID chunk.Addr
-	// Of may reuse the memory of its last result.
+	// Of may reuse the memory of its last result. An entry for which it gives nil does not count.
 	Of func(Entry) ([]byte, error)
 }
 
@@ -52,6 +52,9 @@ func (a *adder) under(ctx context.Context, n *Node) (sum uint64, err error) {
 func (a *adder) at(ctx context.Context, n *Node, i int) (uint64, error) {
 	if n.level == 0 {
 		measured, err := a.Of(Entry{n.keys.at(i), n.values.at(i)})
+		if measured == nil {
+			return 0, err
+		}
 		a.hashed = append(a.hashed[:len(secret{})], measured...)
 		hash := sha256.Sum256(a.hashed)
 		return binary.LittleEndian.Uint64(hash[:]), err

@@ -276,7 +276,10 @@ func (c *Coder) keyField(ctx context.Context, part KeyField, row Row, values sql
 	}
 	start := len(c.bytes)
 	if part.Prefix > 0 {
-		c.bytes = append(append(c.bytes, content[:min(len(content), part.Prefix)]...), 0)
+		content = content[:min(len(content), part.Prefix)]
+	}
+	if part.Prefix > 0 || part.IsUnmarked {
+		c.bytes = append(append(c.bytes, content...), 0)
 		return c.bytes[start:], nil
 	}
 	cell, err := cellOf(ctx, content)

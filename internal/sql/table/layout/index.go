@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -40,6 +41,10 @@ type Index struct {
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
 	HasLargeField bool
+	// HasUnmarked reports that some field IsUnmarked. A stored tree may have it in another spelling: see Respelt.
+	HasUnmarked bool
+	// IsShort reports that the tree is known to lack the entries of some rows. It is then not Searchable.
+	IsShort bool
 	// ScattersEquals reports that the order of a unique index does not lead to the keys that SQL calls equal to a given one.
 	ScattersEquals bool
 	// ConflatesUnequals reports that it is in the order of a collation which takes for equal some keys that SQL does not.
@@ -70,14 +75,16 @@ type KeyField struct {
 	Column int
 	// Prefix, if not zero, is how many bytes of the column the field keeps.
 	Prefix int
-	Codec  Codec
+	// IsUnmarked says that the field has all of a TEXT or a BLOB, spelt as a VARCHAR is. Dolt does so unless the index is unique.
+	IsUnmarked bool
+	Codec      Codec
 	// Compared is the type by which a query compares the values. Only for an expression may it differ from the Codec's.
 	Compared sql.Type
 }
 
-// IsWhole reports whether the field is its column's value, rather than something derived from it.
+// IsWhole reports whether the field is its column's value as a row has that, rather than something derived from it.
 func (f KeyField) IsWhole() bool {
-	return f.Column >= 0 && f.Prefix == 0 && f.Codec.Encoding != tuple.ZCell
+	return f.Column >= 0 && f.Prefix == 0 && !f.IsUnmarked && f.Codec.Encoding != tuple.ZCell
 }
 
 // Inline gives a stored field as EncodeIndexKey does.
@@ -187,8 +194,9 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 		index.Order = append(index.Order, order)
 		index.HasPrefix = index.HasPrefix || field.Prefix > 0
 		index.HasLargeField = index.HasLargeField || isLarge(field.Codec.Encoding)
+		index.HasUnmarked = index.HasUnmarked || field.IsUnmarked
 	}
-	index.Searchable = !index.HasLargeField
+	index.Searchable = !index.HasLargeField && !index.HasUnmarked
 	if index.AgreedFields = slices.IndexFunc(index.Order, tuple.FieldOrder.MayBeOdd); index.AgreedFields < 0 {
 		index.AgreedFields = len(index.Order)
 	} else {
@@ -263,10 +271,11 @@ func (l *Layout) keyField(index *Index, i, position int) KeyField {
 	switch kind := modern(field.Codec.Encoding); {
 	case index.Spatial && i == 0:
 		field.Codec.Encoding = tuple.ZCell
-	case prefix > 0 && kind == tuple.AdaptiveText:
-		field.Prefix, field.Codec.Encoding = prefix, tuple.Text
-	case prefix > 0 && kind == tuple.AdaptiveBytes:
-		field.Prefix, field.Codec.Encoding = prefix, tuple.Bytes
+	case prefix == 0 && (!isLarge(field.Codec.Encoding) || index.Unique || i >= len(index.Columns) || index.FullText || index.Vector):
+	case kind == tuple.AdaptiveText:
+		field.Prefix, field.IsUnmarked, field.Codec.Encoding = prefix, prefix == 0, tuple.Text
+	case kind == tuple.AdaptiveBytes:
+		field.Prefix, field.IsUnmarked, field.Codec.Encoding = prefix, prefix == 0, tuple.Bytes
 	}
 	return field
 }
@@ -343,4 +352,40 @@ func (ix *Index) HasNull(key tuple.Tuple) bool {
 // FieldOf returns the field that holds the whole of a column, or -1.
 func (ix *Index) FieldOf(column int) int {
 	return slices.IndexFunc(ix.Fields, func(f KeyField) bool { return f.Column == column && f.IsWhole() })
+}
+
+// Respelt gives a key that a release up to 10173b19 stored as it is spelt now, and nil for any other. Those releases spelt an
+// unmarked field as a row does, with a zero before its content instead of after it.
+func (ix *Index) Respelt(key tuple.Tuple) tuple.Tuple {
+	var fields [][]byte
+	for i, part := range ix.Fields {
+		if field := key.Field(i); part.IsUnmarked && len(field) > 1 && field[0] == tuple.InlineMarker && field[len(field)-1] != 0 {
+			for len(fields) < len(ix.Fields) {
+				fields = append(fields, key.Field(len(fields)))
+			}
+			fields[i] = slices.Concat(field[1:], []byte{0})
+		}
+	}
+	if fields == nil {
+		return nil
+	}
+	return tuple.Append(nil, fields...)
+}
+
+// MayBeShort picks an index from which Dolt's merge leaves out the rows with a NULL, if only one side had that index.
+func (l *Layout) MayBeShort(index *Index) bool {
+	return index.Unique && !index.Primary && !l.Keyless && index.Searchable &&
+		slices.ContainsFunc(index.Declared, func(position int) bool { return l.Columns[position].Nullable })
+}
+
+// WithShortIndexes gives the same schema for a version in which the indexes at some positions lack rows.
+func (l *Layout) WithShortIndexes(positions []int) *Layout {
+	short := *l
+	short.Whole, short.Indexes = cmp.Or(l.Whole, l), slices.Clone(l.Indexes)
+	for _, i := range positions {
+		index := *l.Indexes[i]
+		index.IsShort, index.Searchable = true, false
+		short.Indexes[i] = &index
+	}
+	return &short
 }

@@ -30,7 +30,7 @@ type Layout struct {
 	// Addr is the address of Bytes, which are the schema as it is stored.
 	Addr  chunk.Addr
 	Bytes []byte
-	// ID is the same for schemas that differ only in how they store the types that Dolt cannot print.
+	// ID is the same for schemas that differ only in how they store the types that Dolt cannot print, or name their own columns.
 	ID      chunk.Addr
 	Message *serial.Schema
 
@@ -44,6 +44,8 @@ type Layout struct {
 	// MaxAutoIncrement is the largest value that that column holds.
 	MaxAutoIncrement uint64
 	HasVirtual       bool
+	// Whole is nil, unless this is the layout of a version whose indexes lack rows: see WithShortIndexes.
+	Whole *Layout
 
 	valueEncodings []tuple.Encoding
 }
@@ -97,7 +99,8 @@ func Parse(data []byte) (*Layout, error) {
 		return nil, err
 	}
 	l := &Layout{Addr: serial.Format{}.Hash(data), Bytes: data, Message: message, AutoIncrement: -1}
-	if l.ID = l.Addr; removeNotes(message) {
+	l.ID = l.Addr
+	if hadNotes, hadQualifiers := removeNotes(message), removeQualifiers(message); hadNotes || hadQualifiers {
 		l.ID = serial.Format{}.Hash(message.Encode())
 	}
 	count := len(message.Columns)

@@ -2,13 +2,16 @@ package layout
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/compat/lex"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
@@ -43,6 +46,41 @@ func nameForStorage(_ *sql.Context, e sql.Expression) (sql.Expression, transform
 		return e, transform.SameTree, nil
 	}
 	return column.WithTable("").WithQuotedNames(sql.DefaultMySQLSchemaFormatter, quoted), transform.NewTree, nil
+}
+
+// removeQualifiers takes the table's name off the columns in a schema's expressions, and reports whether it had any. Some of Dolt's
+// ALTERs put it there, and it is wrong after a rename, in a copy, and under an alias.
+func removeQualifiers(message *serial.Schema) (had bool) {
+	remove := func(text *string) {
+		if bare := withoutQualifiers(*text); bare != *text {
+			*text, had = bare, true
+		}
+	}
+	for i := range message.Columns {
+		remove(&message.Columns[i].Default)
+	}
+	for i := range message.Checks {
+		remove(&message.Checks[i].Expression)
+	}
+	return had
+}
+
+func withoutQualifiers(text string) string {
+	if !strings.Contains(text, ".") {
+		return text
+	}
+	tokens, rest := lex.Tokenize(text, sqlparser.ParserOptions{})
+	var kept []lex.Token
+	for i := 0; i < len(tokens); i++ {
+		if tokens[i].Kind == sqlparser.ID && i+2 < len(tokens) && tokens[i+1].Kind == '.' {
+			qualifier := tokens[i].Source
+			tokens[i+2].Source = qualifier[:len(qualifier)-len(strings.TrimLeft(qualifier, " "))] + tokens[i+2].Source
+			i++
+		} else {
+			kept = append(kept, tokens[i])
+		}
+	}
+	return lex.TextOf(kept) + rest
 }
 
 // Mentions reports whether a stored expression reads a column.
