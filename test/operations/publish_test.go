@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 )
@@ -148,4 +150,16 @@ func TestAGrantOpensNothingThatWasWithdrawnBeforeIt(t *testing.T) {
 	}
 	assert.Equal(t, "2", valueOf(t, connectAs(t, "bot", primary, "atlas%2Fout%2Freset"), // whose grant is older
 		"SELECT COUNT(*) FROM secrets AS OF TIMESTAMP('"+then+"')"))
+}
+
+func TestALaterGrantOpensNoTableThatAFirstPublicationDidNotName(t *testing.T) {
+	t.Parallel()
+	_, primary, _, root := governed(t)
+	execAll(t, root, "CREATE TABLE secrets (id INT PRIMARY KEY)", "CALL relaychain_publish('main', 'out')")
+	govern(t, primary, "user add partner")
+	govern(t, primary, "user grant partner atlas/out --role read-only")
+	tables := strings.Join(rowsAsText(t, connectAs(t, "partner", primary, "atlas%2Fout"), "SHOW TABLES"), ",")
+	knownbug.Open(t, "publication-leaks-by-a-later-grant", "secrets", func(t require.TestingT) {
+		assert.NotContains(t, tables, "secrets")
+	})
 }

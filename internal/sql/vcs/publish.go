@@ -74,7 +74,7 @@ func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
 	if err == nil && len(p.Tables) > 0 {
 		err = p.keepNamed(ctx, root)
 	} else if err == nil && p.head != nil {
-		err = p.checkNothingIsAdded(ctx, root)
+		err = p.checkUnnamed(ctx, root)
 	}
 	if err != nil {
 		return nil, err
@@ -130,7 +130,8 @@ func (p publishing) notesSinceHead(ctx *sql.Context, root *table.Root, addr chun
 // keepNamed refuses a branch whose history has anything else, since its readers would see that all the same.
 // So a name that the source has lost may still be given, if the branch has had it.
 func (p publishing) keepNamed(ctx *sql.Context, root *table.Root) error {
-	public, err := p.namedInHistory(ctx)
+	isNamed := func(item table.Item) bool { return slices.ContainsFunc(p.Tables, item.IsCalled) }
+	public, err := p.itemsInHistory(ctx, isNamed, "--tables leaves out", "name it")
 	if err != nil {
 		return err
 	}
@@ -145,9 +146,11 @@ func (p publishing) keepNamed(ctx *sql.Context, root *table.Root) error {
 	return root.KeepOnly(ctx, p.source.Database, kept)
 }
 
-// namedInHistory lists what the branch's commits have, and fails at the first thing that is not named.
+// itemsInHistory lists what the branch's commits have, and fails at the first thing that is not meant to be public.
 // It reads them all: a routine commit may have had a view, or a table that this release cannot read.
-func (p publishing) namedInHistory(ctx *sql.Context) (public []table.Item, _ error) {
+func (p publishing) itemsInHistory(
+	ctx *sql.Context, isMeant func(table.Item) bool, slip, remedy string,
+) (public []table.Item, _ error) {
 	if p.head == nil {
 		return nil, nil
 	}
@@ -166,9 +169,9 @@ func (p publishing) namedInHistory(ctx *sql.Context) (public []table.Item, _ err
 		for _, item := range items {
 			if slices.Contains(public, item) {
 				continue
-			} else if !slices.ContainsFunc(p.Tables, item.IsCalled) {
-				return nil, fmt.Errorf("publication refused: --tables leaves out %s, but readers of branch '%s' can see it in commit %s; "+
-					"publish to a new branch, or name it if they may", item, p.Branch, c.Addr)
+			} else if !isMeant(item) {
+				return nil, fmt.Errorf("publication refused: %s %s, but readers of branch '%s' can see it in commit %s; "+
+					"publish to a new branch, or %s if they may", slip, item, p.Branch, c.Addr, remedy)
 			}
 			public = append(public, item)
 		}
@@ -192,8 +195,9 @@ func (p publishing) checkNoOutsiderReads(t *Tx, branch reflog.Ref) error {
 	return err
 }
 
-// checkNothingIsAdded lets any rollback pass, since the branch's readers could see that state before.
-func (p publishing) checkNothingIsAdded(ctx *sql.Context, root *table.Root) error {
+// checkUnnamed lets any rollback pass, since the branch's readers could see that state before. Nothing may be added. And to
+// drop something from the source hides nothing that the branch has, or that it had before its first publication.
+func (p publishing) checkUnnamed(ctx *sql.Context, root *table.Root) error {
 	if rollsBack, err := commit.IsAncestor(ctx, p.m.source(), p.source.Commit, p.head); rollsBack || err != nil {
 		return err
 	}
@@ -201,10 +205,23 @@ func (p publishing) checkNothingIsAdded(ctx *sql.Context, root *table.Root) erro
 	if err != nil {
 		return err
 	}
-	added, found, err := root.FirstAddedSince(ctx, before)
-	if found {
+	if added, found, err := root.FirstAddedSince(ctx, before); found {
 		return fmt.Errorf("publication refused: this would add %s to branch '%s'; name all that it is to have with --tables, "+
 			"or publish to a new branch", added, p.Branch)
+	} else if err != nil {
+		return err
+	}
+	_, drops, err := before.FirstAddedSince(ctx, root)
+	if err != nil {
+		return err
+	}
+	if isLater, err := p.m.hasPublication(ctx, p.head); err != nil || isLater && !drops {
+		return err
+	}
+	present, err := root.Items(ctx)
+	if err == nil {
+		isPresent := func(item table.Item) bool { return slices.Contains(present, item) }
+		_, err = p.itemsInHistory(ctx, isPresent, "the source lacks", "name it and all the rest with --tables")
 	}
 	return err
 }

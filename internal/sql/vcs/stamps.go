@@ -67,3 +67,12 @@ func (m merging) stampFor(ctx context.Context, source *commit.Commit) (string, e
 	}
 	return stampOf(nearest), nil
 }
+
+func (m merging) hasPublication(ctx context.Context, head *commit.Commit) (bool, error) {
+	for c, err := range commit.Landmarks(ctx, m.source(), []*commit.Commit{head}, nil) {
+		if err != nil || soundsLikePublication(c) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
