@@ -1,8 +1,6 @@
 package vcs
 
 import (
-	"errors"
-
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -19,21 +17,25 @@ type merging struct {
 	walks  *[]*walk
 	// inFull has the walks read routine commits too.
 	inFull bool
+	// joins is nil until a merge has several bases.
+	joins map[[2]chunk.Addr]join
+}
+
+// join is the outcome of a merge of two bases. After branches have merged each other many times, the same two come up on
+// a number of paths that doubles with each round.
+type join struct {
+	commit *commit.Commit
+	clash  error
 }
 
 func (c *change) merging() merging {
-	return merging{chunks: c.staged(), store: c.store(c.proposal.Database), walks: &c.walks}
+	m := merging{chunks: c.staged(), store: c.store(c.proposal.Database), walks: &c.walks}
+	m.store.Chunks = m.chunks // the base or a side may have just been made
+	return m
 }
 
 func (m merging) source() tree.Source {
 	return tree.Source{Chunks: m.chunks, Cache: m.store.Cache.Nodes()}
-}
-
-// sameRoots ignores seals. Either root value may have just been made.
-func (m merging) sameRoots(ctx *sql.Context, a, b chunk.Addr) (bool, error) {
-	store := m.store
-	store.Chunks = m.chunks
-	return merge.SameRoots(ctx, store, a, b)
 }
 
 // mergeRoots merges the tables of two commits. If they have several bases, no one of those is what both started from:
@@ -47,7 +49,7 @@ func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, choic
 		return merge.Merged{}, err
 	}
 	base, err := m.joinBases(ctx, bases)
-	if _, clash := errors.AsType[*table.ClashError](err); clash {
+	if isRowClash(err) {
 		return m.mergeOnEach(ctx, bases, ours, theirs, choices)
 	} else if err != nil {
 		return merge.Merged{}, err
@@ -67,15 +69,28 @@ func (m merging) mergeOn(
 
 // joinBases makes a commit that no ref will reach.
 func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Commit, error) {
+	if m.joins == nil && len(bases) > 1 {
+		m.joins = map[[2]chunk.Addr]join{}
+	}
 	joined := bases[0]
 	for _, base := range bases[1:] {
-		merged, err := m.mergeRoots(ctx, joined, base, merge.Choices{})
-		if err != nil {
-			return nil, err
+		pair := [2]chunk.Addr{joined.Addr, base.Addr}
+		known, isKnown := m.joins[pair]
+		if !isKnown {
+			merged, err := m.mergeRoots(ctx, joined, base, merge.Choices{})
+			if isRowClash(err) {
+				known.clash, err = err, nil
+			} else if err == nil {
+				meta := commit.Meta{Author: base.Author}
+				known.commit, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), merged.Root, meta, joined, base)
+			}
+			if err != nil {
+				return nil, err
+			}
+			m.joins[pair] = known
 		}
-		meta := commit.Meta{Author: base.Author}
-		if joined, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), merged.Root, meta, joined, base); err != nil {
-			return nil, err
+		if joined = known.commit; known.clash != nil {
+			return nil, known.clash
 		}
 	}
 	return joined, nil
@@ -94,7 +109,7 @@ func (m merging) mergeOnEach(
 		if i == 0 {
 			agreed = merged.Root
 		}
-		if same, err := m.sameRoots(ctx, agreed, merged.Root); err != nil {
+		if same, err := merge.SameRoots(ctx, m.store, agreed, merged.Root); err != nil {
 			return merge.Merged{}, err
 		} else if !same {
 			clash := "the result depends on whether " + bases[0].Addr.String() + " or " + base.Addr.String() +

@@ -11,7 +11,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
@@ -146,7 +145,7 @@ func (c *change) pick(ctx *sql.Context, f folding, options PickOptions) (*commit
 }
 
 func refuseClash(err error) error {
-	if _, clash := errors.AsType[*table.ClashError](err); clash {
+	if isRowClash(err) {
 		return fmt.Errorf("%w: %w", ErrMergeRefused, err)
 	}
 	return err

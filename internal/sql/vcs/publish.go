@@ -85,7 +85,7 @@ func (p publishing) commit(ctx *sql.Context) (*commit.Commit, error) {
 	}
 	isPublished := false
 	if err == nil && p.head != nil {
-		isPublished, err = p.m.sameRoots(ctx, p.head.Root, addr)
+		isPublished, err = merge.SameRoots(ctx, p.m.store, p.head.Root, addr)
 	}
 	if err != nil || isPublished {
 		return p.head, err

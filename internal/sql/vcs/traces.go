@@ -52,7 +52,7 @@ func (m merging) between(
 	return traces, m.lineage(p, traces), foreign, nil
 }
 
-// historyStore also reads the commits that are only staged.
+// historyStore only reads.
 func (m merging) historyStore() table.Store {
 	return table.Store{Cache: m.store.Cache, Chunks: m.chunks}
 }
