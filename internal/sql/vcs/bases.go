@@ -17,19 +17,11 @@ type merging struct {
 	walks  *[]*walk
 	// inFull has the walks read routine commits too.
 	inFull bool
-	// joins is nil until a merge has several bases.
-	joins map[[2]chunk.Addr]join
-}
-
-// join is the outcome of a merge of two bases. After branches have merged each other many times, the same two come up on
-// a number of paths that doubles with each round.
-type join struct {
-	commit *commit.Commit
-	clash  error
+	joins  joins
 }
 
 func (c *change) merging() merging {
-	m := merging{chunks: c.staged(), store: c.store(c.proposal.Database), walks: &c.walks}
+	m := merging{chunks: c.staged(), store: c.store(c.proposal.Database), walks: &c.walks, joins: joins{shared: c.repo.joins}}
 	m.store.Chunks = m.chunks // the base or a side may have just been made
 	return m
 }
@@ -65,35 +57,6 @@ func (m merging) mergeOn(
 		return merge.Merged{}, err
 	}
 	return choices.Merge(ctx, m.store, branches)
-}
-
-// joinBases makes a commit that no ref will reach.
-func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Commit, error) {
-	if m.joins == nil && len(bases) > 1 {
-		m.joins = map[[2]chunk.Addr]join{}
-	}
-	joined := bases[0]
-	for _, base := range bases[1:] {
-		pair := [2]chunk.Addr{joined.Addr, base.Addr}
-		known, isKnown := m.joins[pair]
-		if !isKnown {
-			merged, err := m.mergeRoots(ctx, joined, base, merge.Choices{})
-			if isRowClash(err) {
-				known.clash, err = err, nil
-			} else if err == nil {
-				meta := commit.Meta{Author: base.Author}
-				known.commit, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), merged.Root, meta, joined, base)
-			}
-			if err != nil {
-				return nil, err
-			}
-			m.joins[pair] = known
-		}
-		if joined = known.commit; known.clash != nil {
-			return nil, known.clash
-		}
-	}
-	return joined, nil
 }
 
 // mergeOnEach is for bases that clash with each other. It succeeds only if the choice among them makes no difference.

@@ -39,7 +39,7 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 	}
 	room := newScratch(t.view, t.files)
 	// What the preview makes must stay out of the node's cache, which holds only what can be read again.
-	m := merging{chunks: room, walks: new([]*walk), store: table.Store{
+	m := merging{chunks: room, walks: new([]*walk), joins: joins{shared: t.repo.joins}, store: table.Store{
 		Cache: table.NewCache(previewCacheBytes), Chunks: room, Files: t.files,
 		Writable: func() (chunk.ReadWriter, error) { return room, nil },
 	}}

@@ -55,6 +55,7 @@ type Repo struct {
 	tables    *table.Cache
 	boxFile   disk.Spare
 	homes     *addrcache.Cache[home]
+	joins     *addrcache.Cache[*join]
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
 	merges    queues
@@ -76,7 +77,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	}
 	r := &Repo{
 		node: node, caching: caching,
-		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
+		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(), joins: newJoinCache(),
 		sequencer: node.Sequencer(), tempDir: tempDir, timeline: repo.NewTimeline(),
 		boxFile: tables.Boxes().SpillTo(tempDir, cacheBytes),
 	}
