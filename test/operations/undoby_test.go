@@ -23,7 +23,7 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 		db.SetMaxOpenConns(1)
 	}
 	const mistake, squash = "bot bots UPDATE t SET a = 9", "root main CALL dolt_merge('bots', '--squash', '-m', 'all')"
-	const follow = "root bots CALL dolt_merge('main')"
+	const follow, publish = "root bots CALL dolt_merge('main')", "root main CALL relaychain_publish('bots', 'out')"
 	// A step is a user, a branch and a statement.
 	for i, c := range []struct{ left, steps []string }{
 		{[]string{"main"}, []string{mistake, squash}},
@@ -74,6 +74,20 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 			"bot bots CALL dolt_reset('--hard', 'HEAD~1')", "root main CALL dolt_branch('-m', 'bots', 'review')",
 		}},
 		{[]string{"bots"}, []string{"bot main CALL dolt_branch('-D', 'bots')", "root main DROP DATABASE $", "root  CREATE DATABASE $"}},
+		{[]string{"out", "refs/tags/v1"}, []string{mistake, publish, "root out CALL dolt_tag('v1')"}},
+		{[]string{"out"}, []string{"bot bots DELETE FROM t", publish}},
+		{nil, []string{mistake, "root main CALL relaychain_publish('main', 'out')"}},
+		{[]string{"main"}, []string{
+			mistake, "root main ALTER TABLE t ADD z INT", "root main UPDATE t SET z = a", "root main ALTER TABLE t DROP a",
+			"root main CALL dolt_cherry_pick('bots', '--column=t.a=z')",
+		}},
+		{[]string{"main"}, []string{mistake, "root main ALTER TABLE t DROP a", "root main CALL dolt_merge('bots', '--squash', '--column=t.a=b')"}},
+		{[]string{"bots", "main"}, []string{
+			mistake, "root bots ALTER TABLE t ADD z INT", "root bots UPDATE t SET z = a", "root bots ALTER TABLE t DROP a", squash,
+		}},
+		{[]string{"main"}, []string{
+			mistake, "root main ALTER TABLE t RENAME COLUMN a TO z", "root main ALTER TABLE t RENAME COLUMN b TO a", squash,
+		}},
 		{nil, []string{mistake, squash, "root main CALL dolt_reset('--hard', 'HEAD~1')"}},
 		{nil, []string{mistake, "root main UPDATE t SET a = 8", "root main CALL dolt_commit('--amend', '-m', 'own work')"}},
 	} {

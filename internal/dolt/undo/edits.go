@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"maps"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -203,8 +205,8 @@ func (known edits) addPartialKeys(ctx context.Context, source tree.Source, of st
 	return c.roots(ctx, of.from, of.to)
 }
 
-// recurIn reports whether one of them is among the edits of a step.
-func (known edits) recurIn(ctx context.Context, source tree.Source, other step) (recurs bool, _ error) {
+// recurIn reports whether one of them is among the edits of some steps.
+func (known edits) recurIn(ctx context.Context, source tree.Source, others ...step) (recurs bool, _ error) {
 	c := comparison{source: source}
 	c.begin = func(name string, s *shape) *visitor {
 		table := known.tables.find(name, s.tags...)
@@ -216,23 +218,54 @@ func (known edits) recurIn(ctx context.Context, source tree.Source, other step) 
 		if anyKey {
 			matters = firstKeys(maxUnkeyedRows)
 		}
+		sources := table.sourcesOf(s.fields)
 		return &visitor{matters: matters, found: func(e edit) {
-			m, anyValue := mark{kind: e.kind, table: table.name, key: e.key, value: e.value}, false
-			if e.kind == setsField {
-				field := s.fields[e.field]
-				column := table.columns.find(field.name, field.tag)
-				if column == nil {
-					return
-				}
-				m.column, anyValue = column.name, column.differs(field.form) || field.mergesInParts()
-			} else if e.kind == addsRow { // which has no other mark if it has no fields, or if its columns are gone
-				m.value, anyValue = "", hasOtherFields && !anyKey
+			m := mark{kind: e.kind, table: table.name, key: e.key, value: e.value}
+			check := func(anyValue bool) {
+				recurs = recurs || known.hashes[maphash.Comparable(known.seed, m.without(anyKey, anyValue))]
 			}
-			recurs = recurs || known.hashes[maphash.Comparable(known.seed, m.without(anyKey, anyValue))]
+			switch e.kind {
+			case setsField:
+				field := s.fields[e.field]
+				for _, column := range sources[e.field] {
+					m.column = column.name
+					check(column.differs(field.form) || field.mergesInParts())
+				}
+			case addsRow: // which has no other mark if it has no fields, or if its columns are gone
+				m.value = ""
+				check(hasOtherFields && !anyKey)
+			default:
+				check(false)
+			}
 		}}
 	}
-	err := c.roots(ctx, other.from, other.to)
-	return recurs, err
+	for _, other := range others {
+		if err := c.roots(ctx, other.from, other.to); err != nil || recurs {
+			return recurs, err
+		}
+	}
+	return false, nil
+}
+
+// sourcesOf gives, for each field of another shape, the user's columns whose edits a copy may have put there: that of its
+// name, that of its tag, and each that the shape has lost, since a merge can be told to carry its values into any other.
+func (t *editedTable) sourcesOf(fields []column) [][]*spelling {
+	sources, lost := make([][]*spelling, len(fields)), map[*spelling]bool{}
+	for _, own := range t.columns.byName {
+		lost[own] = true
+	}
+	for i, field := range fields {
+		for _, own := range []*spelling{t.columns.byName[field.name], t.columns.byTag[field.tag]} {
+			if own != nil {
+				sources[i] = append(sources[i], own)
+				delete(lost, own)
+			}
+		}
+	}
+	for i := range sources {
+		sources[i] = slices.AppendSeq(slices.Compact(sources[i]), maps.Keys(lost))
+	}
+	return sources
 }
 
 // maxUnkeyedRows bounds the rows of a commit that are held in memory, where no key says which of them matter.

@@ -29,7 +29,9 @@ type origins struct {
 	edits edits
 	// partial has the user's commits of which edits lacks some, and undecided those of others that may repeat just these.
 	partial   []step
-	undecided map[*commit.Commit]step
+	undecided map[*commit.Commit][]step
+	// starts has the root values on which the user's changes of each ref begin.
+	starts map[chunk.Addr]bool
 	// firsts are those from which the rest descend: about one for each ref. latest has the last of each ref.
 	firsts []*commit.Commit
 	latest map[string][]*commit.Commit
@@ -50,7 +52,7 @@ func (o *origins) note(c reflog.Change, in reflog.Event, undone bool) {
 	if o.before == nil {
 		*o = origins{
 			before: map[string]chunk.Addr{}, since: in.Time, seen: map[chunk.Addr]bool{}, edits: newEdits(),
-			latest: map[string][]*commit.Commit{}, undecided: map[*commit.Commit]step{},
+			latest: map[string][]*commit.Commit{}, undecided: map[*commit.Commit][]step{}, starts: map[chunk.Addr]bool{},
 		}
 	}
 	if _, changed := o.before[c.Ref.Name]; !changed {
@@ -87,12 +89,12 @@ func (t tracing) firstCommits(ctx context.Context) ([]*commit.Commit, error) {
 }
 
 func (t tracing) decideRest(ctx context.Context) error {
-	rest, err := t.edits.relearn(ctx, t.source, t.partial, slices.Collect(maps.Values(t.undecided)))
+	rest, err := t.edits.relearn(ctx, t.source, t.partial, slices.Concat(slices.Collect(maps.Values(t.undecided))...))
 	if rest == nil {
 		return err
 	}
-	for c, s := range t.undecided {
-		if recurs, err := rest.recurIn(ctx, t.source, s); err != nil {
+	for c, steps := range t.undecided {
+		if recurs, err := rest.recurIn(ctx, t.source, steps...); err != nil {
 			return err
 		} else if recurs {
 			t.firsts = append(t.firsts, c)
@@ -161,32 +163,54 @@ func (t tracing) isOld(ctx context.Context, c *commit.Commit) (bool, error) {
 func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
 	isPlainWrite := c.Message == commit.UnnamedMessage && c.Author.Name == c.Committer.Name &&
 		slices.Equal(c.Parents, []chunk.Addr{a.from})
-	mayBeCopy := !a.undone && len(c.Parents) == 1 && !isPlainWrite
+	mayBeCopy := !a.undone && len(c.Parents) <= 1 && !isPlainWrite
 	counts := a.undone || mayBeCopy && t.lacksOne
-	if counts && len(c.Parents) > 0 || mayBeCopy && len(t.firsts) > 0 {
-		parent, err := commit.Load(ctx, t.view, c.Parents[0])
-		if err != nil {
-			return err
-		}
-		own := step{parent.Root, c.Root}
-		if counts {
-			var isPartial bool
-			if isPartial, err = t.edits.learn(ctx, t.source, own); isPartial {
-				t.partial = append(t.partial, own)
-			}
-		} else if counts, err = t.edits.recurIn(ctx, t.source, own); !counts && len(t.partial) > 0 {
-			t.undecided[c] = own
-		}
-		if err != nil {
-			return err
-		}
+	if !counts && (!mayBeCopy || len(t.firsts) == 0) {
+		return nil
+	}
+	steps, err := t.stepsTo(ctx, c, counts)
+	if err != nil {
+		return err
 	}
 	if !counts {
-		return nil
+		if counts, err = t.edits.recurIn(ctx, t.source, steps...); !counts && len(t.partial) > 0 {
+			t.undecided[c] = steps
+		}
+	} else if len(steps) > 0 {
+		var isPartial bool
+		if isPartial, err = t.edits.learn(ctx, t.source, steps[0]); isPartial {
+			t.partial = append(t.partial, steps[0])
+		}
+	}
+	if !counts || err != nil {
+		return err
 	}
 	descends, err := descendsFromAny(ctx, t.source, c, t.latest[a.ref])
 	if !descends {
 		t.firsts, t.latest[a.ref] = append(t.firsts, c), []*commit.Commit{c}
+		if a.undone && len(steps) > 0 {
+			t.starts[steps[0].from] = true
+		}
 	}
 	return err
+}
+
+// stepsTo gives that from a commit's first parent. Another's commit that has tables and no parent, as a first publication
+// has, is compared with what the user began on. That shows deletes too, and costs only as much as has changed since.
+func (t tracing) stepsTo(ctx context.Context, c *commit.Commit, isUsers bool) (steps []step, _ error) {
+	if len(c.Parents) > 0 {
+		parent, err := commit.Load(ctx, t.view, c.Parents[0])
+		if err != nil {
+			return nil, err
+		}
+		return []step{{parent.Root, c.Root}}, nil
+	}
+	root, err := commit.LoadRoot(ctx, t.source, c.Root)
+	if err != nil || isUsers || root.Tables.Count() == 0 {
+		return nil, err
+	}
+	for start := range t.starts {
+		steps = append(steps, step{start, c.Root})
+	}
+	return steps, nil
 }

@@ -40,6 +40,10 @@ func (p Publication) Make(ctx *sql.Context, t *Tx, at Name) (head chunk.Addr, er
 		if err != nil {
 			return err
 		}
+		// Only those who may write the branch learn from a refusal of its grants and its history.
+		if err := c.rights.Require(access.ReadWrite, branch.Ref); err != nil {
+			return err
+		}
 		attempt := publishing{Publication: p, m: c.merging(), source: source}
 		if branch.Exists() {
 			attempt.head, err = commit.Load(ctx, c.view, branch.Target)
@@ -110,8 +114,8 @@ func (p publishing) write(ctx *sql.Context, root *table.Root, addr chunk.Addr) (
 	return p.m.commitWith(ctx, n, addr, p.Meta, parents...)
 }
 
-// notesSinceHead names only tables and columns of the head and of root. It leaves out the first defaults and the passing
-// names of new columns, which the branch has never shown.
+// notesSinceHead names only tables and columns of the head and of root. It leaves out the passing names of new columns,
+// and says only that they had another first default: the branch has never shown either.
 func (p publishing) notesSinceHead(ctx *sql.Context, root *table.Root, addr chunk.Addr) (n notes, _ error) {
 	if parted, err := p.m.partingOf(ctx, p.head, p.source.Commit); err != nil {
 		return n, err
@@ -123,7 +127,12 @@ func (p publishing) notesSinceHead(ctx *sql.Context, root *table.Root, addr chun
 		return n, err
 	}
 	n, err := p.m.notesFor(ctx, folding{base: p.head, ours: p.head, theirs: p.source.Commit, root: addr})
-	n.origins = slices.DeleteFunc(n.origins, func(o merge.Origin) bool { return o.Kind == merge.Began || o.IsPassingName() })
+	n.origins = slices.DeleteFunc(n.origins, merge.Origin.IsPassingName)
+	for i := range n.origins {
+		if n.origins[i].Kind == merge.Began {
+			n.origins[i].Text = merge.UnknownStart
+		}
+	}
 	return n, err
 }
 
@@ -181,10 +190,6 @@ func (p publishing) itemsInHistory(
 
 // checkNoOutsiderReads is for a new branch that would get everything. A grant may be older than the branches that it matches.
 func (p publishing) checkNoOutsiderReads(t *Tx, branch reflog.Ref) error {
-	// Only those who may create the branch learn of its grants.
-	if err := t.rights.Require(access.ReadWrite, branch); err != nil {
-		return err
-	}
 	policy, err := new(access.Policies).At(t.view)
 	// A hash has no ref, so this stands for its whole database.
 	source := reflog.Ref{Database: p.source.Database, Name: p.source.Source.Name}

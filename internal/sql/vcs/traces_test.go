@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -106,4 +107,26 @@ func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
 	require.False(t, traces.IsEmpty())
 	reads, _ := chunks.Calls()
 	require.Less(t, reads, 50)
+}
+
+func TestAMergeAfterManyCrosswiseOnesReadsOnlyTheLatestRounds(t *testing.T) {
+	ctx, chunks, shared := sql.NewContext(t.Context()), dolttest.NewMemory(), newJoinCache()
+	first, err := commit.Initial(ctx, chunks, 0, commit.Meta{})
+	require.NoError(t, err)
+	a, b := first, first
+	var reads []int
+	for round := range 100 {
+		m := merging{store: table.Store{Cache: table.NewCache(1 << 20), Chunks: chunks}, walks: new([]*walk), joins: joins{shared: shared}}
+		m = m.writingTo(chunks)
+		chunks.Calls()
+		_, err := m.mergeRoots(ctx, a, b, merge.Choices{})
+		require.NoError(t, err)
+		count, _ := chunks.Calls()
+		reads = append(reads, count)
+		ours, ourErr := m.commit(ctx, first.Root, commit.Meta{Message: "a" + strconv.Itoa(round)}, slices.Compact([]*commit.Commit{a, b})...)
+		theirs, theirErr := m.commit(ctx, first.Root, commit.Meta{Message: "b" + strconv.Itoa(round)}, slices.Compact([]*commit.Commit{b, a})...)
+		require.NoError(t, errors.Join(ourErr, theirErr))
+		a, b = ours, theirs
+	}
+	require.Less(t, reads[99], 2*reads[9])
 }
