@@ -39,6 +39,7 @@ func (i *instance) assembleDolt(cfg config.Node) {
 	i.dolt = remote.NewServer(remote.Options{
 		Node: bounded{i.replicator, i}, Users: i.users, Usage: &i.usage, Cluster: i.credentials.Cluster,
 		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger, CheckPush: pushcheck.WithLandmarks,
+		AwaitTurns: i.sql.AwaitTurns,
 	})
 	i.http.Divert(remote.Handles, i.dolt)
 	i.closers = append(i.closers, i.dolt.Close)

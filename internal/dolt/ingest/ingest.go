@@ -74,9 +74,15 @@ type Write struct {
 	Fenced bool
 	// Approve, if set, sees what the moves amount to once their chunks are here, and may refuse them.
 	Approve func([]reflog.Update) error
+	// AwaitTurns may be nil.
+	AwaitTurns TurnAwaiter
 	// Progress is as in chunk.Supplier.
 	Progress func(done, known uint64)
 }
+
+// TurnAwaiter waits for the SQL statements that a proposal would make run again and again, and keeps others from beginning
+// until release is called. That must be called even after an error.
+type TurnAwaiter func(context.Context, *reflog.Proposal, repo.Stage) (release func(), _ error)
 
 // Entries yields the log after a position, or ends with ErrUnseen if the node does not have it entry by entry.
 func Entries(view repo.View, after reflog.Position) iter.Seq2[reflog.Event, error] {
@@ -142,7 +148,19 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (refl
 			return 0, err
 		}
 	}
+	if w.AwaitTurns != nil {
+		release, err := w.AwaitTurns(ctx, proposal, stage)
+		defer release()
+		if err != nil {
+			return 0, err
+		}
+	}
 	w.Since = view.Head().Position
+	return w.submit(ctx, node, proposal, stage)
+}
+
+// submit tries again while other refs are being deleted.
+func (w *Write) submit(ctx context.Context, node repo.Node, proposal *reflog.Proposal, stage repo.Stage) (reflog.Position, error) {
 	began := time.Now()
 	for try := 1; try <= maxTries; try++ {
 		if !w.Fenced {

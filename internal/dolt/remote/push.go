@@ -106,7 +106,7 @@ func (p *push) apply(ctx context.Context) error {
 		return ingest.ErrUnseen // its position may belong to a history that was cut off
 	}
 	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position}
-	write.Author = p.rights.Author
+	write.Author, write.AwaitTurns = p.rights.Author, p.server.opts.AwaitTurns
 	finder, done := p.server.newFinder(p.database, p.oldRoot)
 	defer done()
 	write.Source = ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -45,6 +46,8 @@ type Options struct {
 	// CheckPush, if set, may refuse a push with reflog.ErrInvalid. It reads the push and all under it from chunks, and had
 	// tells the commits that the node had before.
 	CheckPush func(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error
+	// AwaitTurns may be nil.
+	AwaitTurns ingest.TurnAwaiter
 }
 
 // Server is an http.Handler for the requests that Handles selects. It needs HTTP/1 and HTTP/2, also without TLS, and

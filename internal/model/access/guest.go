@@ -22,6 +22,8 @@ type Errand struct {
 	Rights  *Rights
 	// Origin names the follower. It must go into the Fencing of a write.
 	Origin reflog.Ticket
+	// Lags says that the follower is too far behind to use a turn.
+	Lags bool
 	// Stage has the cargo, whose chunks have Size bytes.
 	Stage repo.Stage
 	Size  int64

@@ -39,6 +39,9 @@ const (
 	Changes Subject = iota
 	// Locks is for the voter that keeps the named locks.
 	Locks
+	// Shipped is no errand's. A voter may keep the cargo of a big write, so that the next with the same stage brings only
+	// what is new.
+	Shipped
 )
 
 // Errand is what a follower asks of a voter for one of its sessions. The voter first applies all that the follower has.

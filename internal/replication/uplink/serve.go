@@ -26,6 +26,8 @@ const (
 	// A bundle of scattered edits unpacks to about unpackedShare times its size, and none to more than maxUnpacked.
 	unpackedShare = 64
 	maxUnpacked   = max(bundle.MaxSize, patch.MaxSize)
+	// keptBytes is the least cargo that is kept for another try.
+	keptBytes = 256 << 10
 )
 
 // Voter is a member of the primary group.
@@ -52,6 +54,7 @@ type Host struct {
 	NewGuest func() access.Guest
 
 	guests atomic.Int32
+	heads  recentHeads
 }
 
 var (
@@ -78,6 +81,7 @@ func (h *Host) serve(ctx context.Context, conn *peer.Conn) error {
 	s := &stay{Host: h, conn: conn, guest: h.NewGuest(), frames: make(chan frame)}
 	defer s.guest.End(repo.Locks)
 	defer s.guest.End(repo.Changes)
+	defer s.dropCargo()
 	go ping(ctx, conn, h.Head)
 	work.Go(func() error { return s.listen(ctx) })
 	work.Go(func() error { return s.obey(ctx) })
@@ -94,6 +98,17 @@ type stay struct {
 	shown atomic.Uint64
 	// lapsed says that the follower believes in a turn that it has lost by lagging.
 	lapsed bool
+	// stage is nil between errands, unless it is kept. Its chunks have stagedBytes, and the most that one errand has brought
+	// is largestCargo.
+	stage                     repo.Stage
+	stagedBytes, largestCargo int64
+}
+
+func (s *stay) dropCargo() {
+	if s.stage != nil {
+		s.stage.Close()
+	}
+	s.stage, s.stagedBytes, s.largestCargo = nil, 0, 0
 }
 
 type frame struct {
@@ -129,6 +144,7 @@ func (s *stay) listenUntilCancel(ctx context.Context) error {
 				return err
 			}
 			s.shown.Store(position)
+			s.heads.overdue(s.Head().Position)
 		case kind == kindCancel:
 			cancel(errCalledOff)
 			return nil
@@ -175,6 +191,10 @@ func (s *stay) handle(ctx context.Context, f frame) (*reply, error) {
 	switch f.kind {
 	case kindEnd:
 		subject, err := decode[repo.Subject](f.body)
+		if subject == repo.Shipped {
+			s.dropCargo()
+			return nil, err
+		}
 		s.guest.End(subject)
 		s.lapsed = false
 		return nil, err
@@ -190,18 +210,31 @@ func (s *stay) handle(ctx context.Context, f frame) (*reply, error) {
 		if err != nil {
 			return nil, err
 		}
-		cargo := &unloading{stay: s, line: ctx}
-		body, err := s.answer(f.wanted, asked, cargo)
-		if _, raced := errors.AsType[*reflog.ConflictError](err); raced && s.lapsed { // each further try would end alike
-			err = fmt.Errorf("%w: %s lags too far to take its turn on a busy branch", repo.ErrStale, s.conn.Peer.Name)
-		}
-		s.lapsed = false
-		return &reply{Body: body, Refusal: refusalOf(err), Keeps: s.guest.Keeps(asked.Subject)}, cargo.skip()
+		return s.handleRequest(f.wanted, asked, &unloading{stay: s, line: ctx, patience: patience})
 	}
 	return nil, s.conn.Unexpected(f.kind)
 }
 
+func (s *stay) handleRequest(ctx context.Context, asked request, cargo *unloading) (*reply, error) {
+	if asked.Subject == repo.Locks && !s.guest.Keeps(repo.Locks) && s.Voter.Coordinates() != nil {
+		return &reply{Misdirected: true}, cargo.skip()
+	}
+	if !asked.Resumes {
+		s.dropCargo()
+	}
+	body, err := s.answer(ctx, asked, cargo)
+	if _, raced := errors.AsType[*reflog.ConflictError](err); raced && s.lapsed { // each further try would end alike
+		err = fmt.Errorf("%w: %s lags too far to take its turn on a busy branch", repo.ErrStale, s.conn.Peer.Name)
+	}
+	s.lapsed = false
+	if !cargo.isWhole || s.stagedBytes < keptBytes || s.stagedBytes > s.MaxBytes {
+		s.dropCargo()
+	}
+	return &reply{Body: body, Refusal: refusalOf(err), Keeps: s.guest.Keeps(asked.Subject), KeepsCargo: s.stage != nil}, cargo.skip()
+}
+
 func (s *stay) answer(ctx context.Context, asked request, cargo *unloading) ([]byte, error) {
+	lags := asked.Mark.Position < s.heads.overdue(s.Head().Position)
 	view, err := s.catchUp(ctx, asked.Mark.Position)
 	if err != nil {
 		return nil, err
@@ -221,14 +254,15 @@ func (s *stay) answer(ctx context.Context, asked request, cargo *unloading) ([]b
 		return nil, err
 	}
 	defer leave()
-	stage, err := s.Voter.NewStage()
-	if err != nil {
+	if s.stage == nil {
+		if s.stage, err = s.Voter.NewStage(); err != nil {
+			return nil, err
+		}
+	}
+	if err := cargo.into(ctx, s.stage, chunk.Either(view, s.stage)); err != nil {
 		return nil, err
 	}
-	defer stage.Close()
-	if err := cargo.into(ctx, stage, view); err != nil {
-		return nil, err
-	}
+	s.stagedBytes, s.largestCargo = s.stagedBytes+cargo.size, max(s.largestCargo, cargo.size)
 	rights := current()
 	if rights.Limits.Timeout > 0 {
 		var cancel context.CancelFunc
@@ -237,7 +271,8 @@ func (s *stay) answer(ctx context.Context, asked request, cargo *unloading) ([]b
 	}
 	asked.Origin.Voter = s.conn.Peer.Name
 	return s.guest.Answer(ctx, access.Errand{
-		Subject: asked.Subject, Body: asked.Body, Rights: rights, Origin: asked.Origin, Stage: stage, Size: cargo.size,
+		Subject: asked.Subject, Body: asked.Body, Rights: rights, Origin: asked.Origin, Lags: lags,
+		Stage: s.stage, Size: s.largestCargo,
 	})
 }
 
@@ -258,6 +293,10 @@ type unloading struct {
 	line context.Context
 	// size counts the bytes of the chunks so far.
 	size int64
+	// patience is how much longer a turn may wait for frames.
+	patience time.Duration
+	// isWhole says that all chunks are in the stage.
+	isWhole bool
 	// ended is set by the last frame, or with broken.
 	ended  bool
 	broken error
@@ -268,15 +307,21 @@ func (u *unloading) next() (part []byte, more bool) {
 	if u.ended {
 		return nil, false
 	}
-	select {
-	case f := <-u.frames:
-		if f.kind == kindCargo {
-			return f.body, true
-		} else if f.kind != kindGo {
-			u.broken = u.conn.Unexpected(f.kind)
+	began, late := time.Now(), time.NewTimer(u.patience)
+	defer late.Stop()
+	for u.broken == nil && !u.ended {
+		select {
+		case f := <-u.frames:
+			if u.patience -= time.Since(began); f.kind == kindCargo {
+				return f.body, true
+			} else if u.ended = true; f.kind != kindGo {
+				u.broken = u.conn.Unexpected(f.kind)
+			}
+		case <-late.C: // the write may yet land, or else find its chunks here at the next try
+			u.guest.End(repo.Changes)
+		case <-u.line.Done():
+			u.broken = u.line.Err()
 		}
-	case <-u.line.Done():
-		u.broken = u.line.Err()
 	}
 	u.ended = true
 	return nil, false
@@ -288,6 +333,7 @@ func (u *unloading) into(ctx context.Context, stage repo.Stage, old chunk.Getter
 			return err
 		}
 	}
+	u.isWhole = u.broken == nil
 	return u.broken
 }
 

@@ -1,6 +1,6 @@
 // Package uplink lets a follower's sessions write. It takes their errands to a voter, and admits them there.
 //
-// An errand has a line to itself: one connection, which goes back to a pool unless the voter keeps turns or locks for
+// An errand has a line to itself: one connection, which goes back to a pool unless the voter keeps turns, locks or cargo for
 // the session. Those end with the line. Each errand carries the user's password, so a follower's key opens nothing.
 package uplink
 
@@ -34,7 +34,7 @@ const (
 
 const (
 	pingInterval = 400 * time.Millisecond
-	// patience ends a silent line. It is about how long a follower that is paused, or lags, can keep a branch's turn.
+	// patience ends a silent line. It is about how long a follower that is paused, lags or uploads can keep a turn.
 	patience = 2 * time.Second
 	// maxFrame has room for a bundle whose chunks do not shrink.
 	maxFrame = bundle.MaxSize + 1<<20
@@ -47,13 +47,19 @@ type request struct {
 	Mark   reflog.Mark
 	Origin reflog.Ticket
 	Body   []byte
+	// Resumes says that the cargo adds to that which the voter keeps.
+	Resumes bool `cbor:",omitempty"`
 }
 
 type reply struct {
 	Body     []byte
 	Refusal  *refusal
 	Position reflog.Position
-	Keeps    bool
+	// Keeps is about the request's subject, and KeepsCargo about repo.Shipped.
+	Keeps      bool
+	KeepsCargo bool `cbor:",omitempty"`
+	// Misdirected says that the request was about named locks, which another voter now keeps. Nothing was done.
+	Misdirected bool `cbor:",omitempty"`
 }
 
 // decode reads a frame whose texts, such as a password, need not be UTF-8.

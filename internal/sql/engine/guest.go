@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -29,6 +30,11 @@ type guest struct {
 func (e *Engine) NewGuest() access.Guest {
 	rules := vcs.Rules{CheckMoves: pushcheck.CheckMoves, CheckEdit: pushcheck.CheckEdit}
 	return &guest{engine: e, changes: e.repo.NewGuest(rules), locks: e.newKeptLocks(namedlock.Holder{})}
+}
+
+// AwaitTurns is that of vcs.Repo, for a push.
+func (e *Engine) AwaitTurns(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (release func(), _ error) {
+	return e.repo.AwaitTurns(ctx, p, stage)
 }
 
 // Answer is stopped near the memory_limit, as a statement is.

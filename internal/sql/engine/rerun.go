@@ -14,7 +14,7 @@ import (
 )
 
 // maxRuns bounds how often one statement is run. From the second run on it has the turn, and so clashes again only
-// with writers that take none, such as a push, or if the turn was lost in an election.
+// if it has lost that. Its transaction gives up sooner if such runs keep others waiting for long.
 const maxRuns = 64
 
 // maxGamble is how long a statement is run again and again if its turn, for which other writers wait, prevents no clash.

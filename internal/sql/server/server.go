@@ -27,6 +27,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
@@ -305,6 +306,11 @@ func (s *Server) forget(socket *socket, how ending) {
 	s.left.Raise()
 	s.status.noteEnd(&socket.counters, how)
 	s.open.Done()
+}
+
+// AwaitTurns is an ingest.TurnAwaiter.
+func (s *Server) AwaitTurns(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (release func(), _ error) {
+	return s.engine.AwaitTurns(ctx, p, stage)
 }
 
 // NewGuest stands in for a session of a follower, on a voter.

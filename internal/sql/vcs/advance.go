@@ -22,7 +22,7 @@ func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
 		return err
 	}
 	old, behind := t.view, t.checkouts
-	t.earlier, t.view, t.checkouts = append(t.earlier, old), watch(view), nil
+	t.earlier, t.view, t.checkouts = append(t.earlier, old), t.watch(view), nil
 	t.finished = true // should there be a panic
 	for _, c := range behind {
 		if c.Branch == "" || !c.Root.Dirty() && len(c.Root.Footprint()) == 0 {

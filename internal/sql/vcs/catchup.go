@@ -15,6 +15,9 @@ const (
 // catchUp does the slow work before the turn, while others write. Each round replays what they did during the one
 // before, and sends its new chunks ahead. ownBytes is what the draft wrote by itself.
 func (t lander) catchUp(ctx *sql.Context, c *Checkout, d *draft, ownBytes int64) error {
+	if len(t.turns) > 0 {
+		return nil
+	}
 	chase := pursuit{allowance: max(ownBytes, maxQueuedBytes)}
 	for range maxRounds {
 		began, before := time.Now(), d.stage.size()
@@ -22,7 +25,7 @@ func (t lander) catchUp(ctx *sql.Context, c *Checkout, d *draft, ownBytes int64)
 		if err != nil || !chase.goesOnAfter(d.stage.size()-before) {
 			return err
 		}
-		if err := t.stage.SendAhead(ctx, p); err != nil || time.Since(began) < quickRound {
+		if err := sendAhead(ctx, t.Tx, p); err != nil || time.Since(began) < quickRound {
 			return err
 		}
 	}

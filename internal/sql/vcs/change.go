@@ -36,59 +36,71 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		return err
 	}
 	seen := make(map[string]reflog.State)
-	for tries := 1; ; tries++ {
-		name, err := t.Database(ctx, database)
+	mayReadLog, mayQueue := true, true
+	return t.persist(ctx, func() error {
+		c, err := t.newChange(ctx, database)
 		if err != nil {
 			return err
 		}
-		if err := t.owner.HoldLocks(ctx); err != nil {
-			return err
-		}
-		c := &change{Tx: t, proposal: reflog.Proposal{Database: name}}
 		if err := decide(c); errors.Is(err, errReadAgain) {
 			for _, u := range c.proposal.Updates {
 				seen[u.Name] = cmp.Or(seen[u.Name], u.Expect)
 			}
 			t.forget()
-			tries--
-			continue
-		} else if errors.Is(err, errBeforeLog) && tries == 1 { // the node has that log now
+			return tryAgain{}
+		} else if errors.Is(err, errBeforeLog) && mayReadLog { // the node has that log now
+			mayReadLog, mayQueue = false, false
 			t.forget()
-			continue
+			return tryAgain{}
 		} else if err != nil {
 			return err
 		}
-		if err := defaultbranch.Keep(ctx, t.view, t.stage, &c.proposal); err != nil {
-			return err
-		}
-		if changes, err := c.checkIncarnations(seen); !changes || err != nil {
-			return err
-		}
-		err = c.send(ctx)
-		if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
-			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it",
-				twin.Twin, ErrExists, twin.Name)
-		}
-		conflict, moved := conflictIn(err)
-		if !moved {
+		conflict, err := c.land(ctx, seen)
+		if conflict == nil {
 			return err
 		}
 		t.forget()
-		if c.mayQueueNextTime && tries == 1 {
+		queues := c.mayQueueNextTime && mayQueue
+		if mayReadLog, mayQueue = false, false; queues {
 			t.releaseTurns()
-			continue
+			return tryAgain{}
 		}
-		if _, err := t.holdTurn(ctx, conflict.Ref); err != nil {
-			return err
-		}
+		// A voter that had to take a turn for a follower's change would first give up those that it has.
+		moved := movedBy(&c.proposal)
+		return tryAgain(append(moved[:min(len(moved), maxHeldRefs/2)], conflict.Ref))
+	})
+}
+
+func (t *Tx) newChange(ctx context.Context, database string) (*change, error) {
+	name, err := t.Database(ctx, database)
+	if err != nil {
+		return nil, err
 	}
+	return &change{Tx: t, proposal: reflog.Proposal{Database: name}}, t.owner.HoldLocks(ctx)
+}
+
+// land sends the change, if it is one. It returns a conflict if another try may get past that.
+func (c *change) land(ctx context.Context, seen map[string]reflog.State) (*reflog.ConflictError, error) {
+	if err := defaultbranch.Keep(ctx, c.view, c.stage, &c.proposal); err != nil {
+		return nil, err
+	}
+	if changes, err := c.checkIncarnations(seen); !changes || err != nil {
+		return nil, err
+	}
+	err := c.send(ctx)
+	if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
+		return nil, fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it", twin.Twin, ErrExists, twin.Name)
+	} else if conflict, moved := conflictIn(err); moved {
+		return conflict, nil
+	}
+	return nil, err
 }
 
 func (c *change) send(ctx context.Context) error {
 	if c.queue != nil {
 		return c.queue()
 	}
-	err := c.awaitTurns(ctx)
+	err := c.awaitTurns(ctx, &c.proposal)
 	if err == nil && c.beforeSubmit != nil {
 		err = c.beforeSubmit()
 	}
@@ -99,22 +111,6 @@ func (c *change) send(ctx context.Context) error {
 		_, err = c.submit(ctx, &c.proposal)
 	}
 	return err
-}
-
-// awaitTurns takes those of the contested refs that the change moves, or it would spoil the work of whoever holds one.
-func (c *change) awaitTurns(ctx context.Context) error {
-	if c.repo.uplink != nil { // its Guest does so
-		return nil
-	}
-	for _, u := range c.proposal.Updates {
-		ref := reflog.Ref{Database: c.proposal.Database, Name: u.Name}
-		if u.Expect.Exists() && u.Target != u.Expect.Target && !u.Target.IsZero() && c.repo.sequencer.Contested(ref) {
-			if _, err := c.holdTurn(ctx, ref); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (c *change) checkIncarnations(seen map[string]reflog.State) (changes bool, err error) {

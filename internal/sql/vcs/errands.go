@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -22,9 +23,11 @@ const (
 	maxSendings = 4
 	// showPatience is how long a confirmation waits for the follower to show the write to other sessions too.
 	showPatience = 2 * time.Second
+	// aheadBytes of new chunks are worth a round trip before the turn.
+	aheadBytes = 256 << 10
 )
 
-// errand has one of its first eight fields set.
+// errand has one of its first nine fields set.
 type errand struct {
 	Land    *draft            `cbor:",omitempty"`
 	Submit  *reflog.Proposal  `cbor:",omitempty"`
@@ -34,6 +37,8 @@ type errand struct {
 	Restart *repo.CounterName `cbor:",omitempty"`
 	PassOn  *repo.CounterName `cbor:",omitempty"`
 	Find    *chunk.Addr       `cbor:",omitempty"`
+	// Ahead only brings chunks, for a later write to a database.
+	Ahead *string `cbor:",omitempty"`
 	// EditBytes is that of the draft.
 	EditBytes int64 `cbor:",omitempty"`
 }
@@ -61,6 +66,9 @@ func (t visitor) send(ctx context.Context, e errand, cargo *repo.Cargo) (said re
 	body, err := encoding.Marshal(e)
 	if err != nil {
 		return said, reply, err
+	}
+	if cargo != nil {
+		t.sentBytes = max(t.stage.size(), 1)
 	}
 	reply, err = t.owner.Visit().Ask(ctx, repo.Errand{
 		Subject: repo.Changes, Body: body, Cargo: cargo, Locked: t.owner.Tenure() != 0,
@@ -102,6 +110,7 @@ func (t visitor) sendWrite(
 			continue
 		}
 		if said.Landed != nil {
+			t.withdrawCargo()
 			t.awaitShown(ctx, said.Landed.Position)
 			return *said.Landed, nil
 		}
@@ -123,6 +132,7 @@ func (t visitor) awaitShown(ctx context.Context, position reflog.Position) {
 
 // land is Tx.land. A draft that cannot travel holds the turn from here, for a round trip.
 func (t visitor) land(ctx *sql.Context, c *Checkout, d draft, travels bool) (landing, error) {
+	ownBytes := d.stage.size()
 	if travels {
 		if err := t.repo.rivals.checkIfSummarized(ctx, &d); err != nil {
 			return landing{}, err
@@ -136,11 +146,36 @@ func (t visitor) land(ctx *sql.Context, c *Checkout, d draft, travels bool) (lan
 		if !d.mayOutlast(err) {
 			return landed, err
 		}
-		if _, err := lander(t).propose(ctx, c, &d, t.refusedAt); err != nil { // most of the work is done before the turn
-			return landing{}, err
-		}
+	}
+	if err := lander(t).catchUp(ctx, c, &d, ownBytes); err != nil {
+		return landing{}, err
 	}
 	return lander(t).landAlone(ctx, c, &d)
+}
+
+// sendAhead is repo.Stage's SendAhead, on any node.
+func sendAhead(ctx context.Context, t *Tx, p *reflog.Proposal) error {
+	if t.repo.uplink == nil {
+		return t.stage.SendAhead(ctx, p)
+	} else if t.stage.size()-t.sentBytes < aheadBytes {
+		return nil
+	}
+	view, err := t.repo.progress.Applied(ctx, 0)
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	// If this fails, the write itself brings the chunks, and tells of any lasting cause.
+	_, _, _ = visitor{t}.send(ctx, errand{Ahead: &p.Database}, &repo.Cargo{Stage: t.stage.Stage, Moves: p.Updates, Old: view})
+	return ctx.Err()
+}
+
+// withdrawCargo lets a voter drop the chunks that it keeps for a follower's next try.
+func (t *Tx) withdrawCargo() {
+	if t.sentBytes > 0 {
+		t.sentBytes = 0
+		t.owner.Visit().End(repo.Shipped)
+	}
 }
 
 // submitStaged is repo.Node's Submit, on any node.
@@ -167,11 +202,18 @@ func (t visitor) takeTurns(ctx context.Context, refs []reflog.Ref) error {
 	if err != nil {
 		return err
 	}
-	visit := t.owner.Visit()
-	for _, ref := range refs {
-		t.turns = append(t.turns, heldTurn{
-			ref: ref, position: *said.HeldAt, release: func() { visit.End(repo.Changes) }, lost: reply.Lost,
-		})
+	visit, lost := t.owner.Visit(), reply.Lost
+	if t.losses.lags = said.Lags; lost == nil { // the write goes on without turns, and may be lucky
+		lost = make(chan struct{})
 	}
+	giveBack := func() {
+		if !parallel.IsClosed(lost) {
+			visit.End(repo.Changes)
+		}
+	}
+	for _, ref := range refs {
+		t.turns = append(t.turns, heldTurn{ref: ref, position: *said.HeldAt, release: giveBack, lost: lost})
+	}
+	t.allowance.Store(&allowance{giveBack: giveBack, left: leaseTime})
 	return nil
 }

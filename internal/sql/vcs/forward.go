@@ -37,8 +37,10 @@ type response struct {
 	HeldAt       *reflog.Position  `cbor:",omitempty"`
 	Drawn        *uint64           `cbor:",omitempty"`
 	// These are only for a follower. Life goes with Drawn.
-	Life  *counterLife `cbor:",omitempty"`
-	Lacks bool         `cbor:",omitempty"`
+	Life *counterLife `cbor:",omitempty"`
+	// Lags says that there is no turn at HeldAt.
+	Lags  bool `cbor:",omitempty"`
+	Lacks bool `cbor:",omitempty"`
 	// Seen and Aliases go with the Drawn of a survey.
 	Seen    reflog.Position `cbor:",omitempty"`
 	Aliases []string        `cbor:",omitempty"`

@@ -65,7 +65,7 @@ func (g *Guest) Answer(ctx context.Context, sent access.Errand, tenure uint64) (
 		return nil, err
 	}
 	// It has its view, and so needs no owner.
-	t := guestTx{g.repo.Begin(nil), g.rules, reflog.Fencing{Tenure: tenure, Origin: sent.Origin}}
+	t := guestTx{g.repo.Begin(nil), g.rules, reflog.Fencing{Tenure: tenure, Origin: sent.Origin}, sent.Lags}
 	t.mayLackKeys = true // nothing shows that this voter is current
 	t.view, t.rights, t.stage, t.turns = view, sent.Rights, &meteredStage{Stage: sent.Stage, limit: g.repo.maxBytes}, g.turns
 	t.stage.written.Store(sent.Size)
@@ -85,6 +85,8 @@ type guestTx struct {
 	*Tx
 	rules   Rules
 	fencing reflog.Fencing
+	// followerLags is as in access.Errand.
+	followerLags bool
 }
 
 func (t guestTx) do(ctx context.Context, e errand) (response, error) {
@@ -93,6 +95,8 @@ func (t guestTx) do(ctx context.Context, e errand) (response, error) {
 		return t.write(ctx, e)
 	case len(e.Hold) > 0 && len(e.Hold) <= maxHeldRefs:
 		return t.hold(ctx, e.Hold)
+	case e.Ahead != nil:
+		return response{}, t.requireWriter(*e.Ahead)
 	case e.Draw != nil && len(e.Draw.Aliases) <= maxAliases:
 		if err := t.requireWriter(e.Draw.Database); err != nil {
 			return response{}, err
@@ -139,6 +143,12 @@ func (t guestTx) hold(ctx context.Context, refs []reflog.Ref) (response, error) 
 			return response{}, t.rights.Require(access.ReadWrite, ref)
 		}
 	}
+	if t.followerLags { // the others would wait for it in vain
+		t.releaseTurns()
+		return response{HeldAt: new(t.Position()), Lags: true}, nil
+	}
+	refs = slices.DeleteFunc(refs, func(ref reflog.Ref) bool { return !t.rights.Reads(ref) })
+	t.forFollower = t.fencing.Origin.Voter
 	slices.SortFunc(refs, reflog.Ref.Compare)
 	if err := t.takeTurns(ctx, slices.Compact(refs)); err != nil {
 		t.releaseTurns()
@@ -187,7 +197,7 @@ func (t guestTx) submitVetted(ctx context.Context, sent *reflog.Proposal) (reflo
 		return 0, err
 	}
 	p.Fencing = t.fencing
-	if err := (&change{Tx: t.Tx, proposal: *p}).awaitTurns(ctx); err != nil {
+	if err := t.awaitTurns(ctx, p); err != nil {
 		return 0, err
 	}
 	return submitStaged(ctx, t.Tx, p)

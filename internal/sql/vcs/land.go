@@ -53,10 +53,8 @@ func (t lander) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 		}
 		queued = t.stage.size() <= maxQueuedBytes // a bigger one is slow enough to lose again
 	}
-	if len(t.turns) == 0 {
-		if err := t.catchUp(ctx, c, &d, ownBytes); err != nil {
-			return landing{}, err
-		}
+	if err := t.catchUp(ctx, c, &d, ownBytes); err != nil {
+		return landing{}, err
 	}
 	return t.landAlone(ctx, c, &d)
 }
@@ -97,23 +95,25 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 
 // landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded, so after
 // one it also holds the turns of all the branches that it depends on.
-func (t lander) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
-	for others := []reflog.Ref(nil); ; others = t.dependencies() {
-		position, err := t.holdTurn(ctx, d.Ref, others...)
+func (t lander) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landed landing, err error) {
+	err = t.persist(ctx, func() error {
+		position, err := t.holdTurn(ctx, d.Ref)
 		if err != nil {
-			return landing{}, err
+			return err
 		}
-		p, err := t.propose(ctx, c, d, max(position, t.refusedAt))
+		p, err := t.propose(ctx, c, d, position)
 		if err != nil {
-			return landing{}, err
+			return err
 		}
-		position, err = submitStaged(ctx, t.Tx, p)
+		landed = landing{Before: p.Updates[0].Expect.Target, Head: p.Updates[0].Target}
+		landed.Position, err = submitStaged(ctx, t.Tx, p)
 		err = verdictOn(p, d.Position, err)
-		if _, moved := conflictIn(err); !moved {
-			own := p.Updates[0]
-			return landing{Before: own.Expect.Target, Head: own.Target, Position: position}, err
+		if _, moved := conflictIn(err); moved {
+			return tryAgain(append(t.dependencies(), d.Ref))
 		}
-	}
+		return err
+	})
+	return landed, err
 }
 
 // appliedHead readies a draft for a replay on the head that this voter knows, once it has applied a position.
@@ -121,10 +121,11 @@ func (t lander) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position)
 	if err := ctx.Err(); err != nil {
 		return nil, branchHead{}, err
 	}
-	view, err := t.repo.progress.Applied(ctx, atLeast)
+	view, err := t.repo.progress.Applied(ctx, max(atLeast, t.refusedAt))
 	if err != nil {
 		return nil, branchHead{}, err
 	}
+	view = t.watch(view)
 	t.earlier, d.chunks, d.Position = append(t.earlier, view), chunk.Either(d.chunks, view), view.Head().Position
 	head, err := t.repo.headIn(ctx, view, d)
 	if err != nil {

@@ -156,7 +156,7 @@ func (t *Tx) Vouch(ctx context.Context, end error) error {
 func (t *Tx) Reopen(ctx context.Context) error {
 	read := t.dependencies()
 	t.forgetRun()
-	if _, err := t.holdTurn(ctx, t.clashed.Ref, read...); err != nil {
+	if err := t.holdAfterLoss(ctx, append(read, t.clashed.Ref)...); err != nil {
 		return err
 	}
 	if err := t.start(ctx); err != nil {
@@ -172,6 +172,7 @@ func (t *Tx) forgetRun() {
 	t.files.Close()
 	// The chunks of a run are kept, since the other voters may have them already. Those of many runs are not.
 	if t.stage != nil && t.stage.size() > t.repo.maxBytes {
+		t.withdrawCargo()
 		t.stage.Close()
 		t.stage = nil
 	} else if t.stage != nil {

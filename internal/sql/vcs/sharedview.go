@@ -102,7 +102,7 @@ func (t *Tx) Share(ctx context.Context) (*SharedView, error) {
 func (t *Tx) Join(shared *SharedView) {
 	t.forget()
 	shared.Retain()
-	t.view = watch(shared.borrowed())
+	t.view = t.watch(shared.borrowed())
 }
 
 // Leave undoes Join: the next read takes a new position.

@@ -16,14 +16,16 @@ type watchedView struct {
 	repo.RemoteView
 	failure     atomic.Pointer[error]
 	interrupted atomic.Bool
+	// allowance is the transaction's.
+	allowance *atomic.Pointer[allowance]
 }
 
-func watch(view repo.View) repo.View {
+func (t *Tx) watch(view repo.View) repo.View {
 	if outdated, ok := view.(repo.Outdated); ok {
-		return repo.Outdate(watch(outdated.Old), outdated.Reason)
+		return repo.Outdate(t.watch(outdated.Old), outdated.Reason)
 	}
 	if remote, ok := view.(repo.RemoteView); ok {
-		return &watchedView{RemoteView: remote}
+		return &watchedView{RemoteView: remote, allowance: &t.allowance}
 	}
 	return view
 }
@@ -36,6 +38,7 @@ func (v *watchedView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 	if failure := v.failure.Load(); failure != nil {
 		return nil, *failure
 	}
+	defer v.allowance.Load().wait()()
 	data, err := v.RemoteView.GetInto(ctx, addr, buf)
 	switch {
 	case err == nil:
@@ -61,9 +64,9 @@ func (t *Tx) readThrough() {
 	}
 	if view, borrowed := t.view.(borrowedView); borrowed {
 		view.shared.readThrough(t.repo.caching)
-		t.replaceView(watch(view.shared.borrowed()))
+		t.replaceView(t.watch(view.shared.borrowed()))
 	} else {
-		t.replaceView(watch(t.repo.caching.ReadThrough(t.view)))
+		t.replaceView(t.watch(t.repo.caching.ReadThrough(t.view)))
 	}
 }
 

@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // contestInterval is how often the other voters are reminded of a turn that is held.
@@ -27,6 +30,12 @@ type heldTurn struct {
 	// lost is closed if the leader that gave the turn is gone, or has it back. It is nil for a turn of this voter's
 	// own queue.
 	lost <-chan struct{}
+	// lapsed is nil unless the turn ends at a deadline.
+	lapsed *atomic.Bool
+}
+
+func (turn heldTurn) isGone() bool {
+	return parallel.IsClosed(turn.lost) || turn.lapsed != nil && turn.lapsed.Load()
 }
 
 // holdTurn waits until the transaction has its turn on ref and on others, besides those it had, and returns a
@@ -34,7 +43,7 @@ type heldTurn struct {
 func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref) (reflog.Position, error) {
 	refs, lost, own := append([]reflog.Ref{ref}, others...), false, false
 	for _, turn := range t.turns {
-		refs, lost, own = append(refs, turn.ref), lost || parallel.IsClosed(turn.lost), own || turn.lost == nil
+		refs, lost, own = append(refs, turn.ref), lost || turn.isGone(), own || turn.lost == nil
 	}
 	// A turn in this voter's own queue keeps nobody off who uses another leader's.
 	lost = lost || own && t.repo.reachesAnotherLeader(ctx)
@@ -43,6 +52,9 @@ func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref)
 		if err := t.takeTurns(ctx, refs); err != nil {
 			return 0, err
 		}
+	}
+	if t.losses.heldSince.IsZero() {
+		t.losses.heldSince = time.Now()
 	}
 	return t.heldAt(), nil
 }
@@ -60,19 +72,60 @@ func (t *Tx) takeTurns(ctx context.Context, refs []reflog.Ref) error {
 		return visitor{t}.takeTurns(ctx, refs)
 	}
 	for _, ref := range refs {
-		turn, given := t.repo.holdAtLeader(ctx, ref)
-		if !given {
-			var err error
-			if turn, err = t.repo.holdHere(ctx, ref); err != nil {
-				return err
-			}
+		turn, err := t.leaseTurn(ctx, ref)
+		if err != nil {
+			return err
 		}
 		t.turns = append(t.turns, turn)
 	}
 	return nil
 }
 
+func (r *Repo) takeTurn(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
+	if turn, given := r.holdAtLeader(ctx, ref); given {
+		return turn, nil
+	}
+	return r.holdHere(ctx, ref)
+}
+
+// awaitTurns takes those of the contested refs that a proposal moves, or it would spoil the work of whoever holds one.
+func (t *Tx) awaitTurns(ctx context.Context, p *reflog.Proposal) (err error) {
+	if refs := t.repo.contestedBy(p); len(refs) > 0 {
+		_, err = t.holdTurn(ctx, refs[0], refs[1:]...)
+	}
+	return err
+}
+
+// contestedBy lists none on a follower, whose Guest waits for it.
+func (r *Repo) contestedBy(p *reflog.Proposal) []reflog.Ref {
+	return slices.DeleteFunc(movedBy(p), func(ref reflog.Ref) bool { return r.sequencer == nil || !r.sequencer.Contested(ref) })
+}
+
+// movedBy leaves out the refs that a proposal makes or deletes.
+func movedBy(p *reflog.Proposal) (refs []reflog.Ref) {
+	for _, u := range p.Updates {
+		if u.Expect.Exists() && u.Target != u.Expect.Target && !u.Target.IsZero() {
+			refs = append(refs, reflog.Ref{Database: p.Database, Name: u.Name})
+		}
+	}
+	return refs
+}
+
+// AwaitTurns is for a proposal that was made outside SQL, and may be made. Its chunks go ahead while others write.
+// release must be called, even after an error.
+func (r *Repo) AwaitTurns(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (release func(), _ error) {
+	t := r.Begin(nil) // it only holds turns, and so needs no owner
+	t.rights = access.Holding(p.Author.Name, access.ReadWrite)
+	if len(r.contestedBy(p)) == 0 {
+		return t.Close, nil
+	} else if err := stage.SendAhead(ctx, p); err != nil {
+		return t.Close, err
+	}
+	return t.Close, t.awaitTurns(ctx, p)
+}
+
 func (t *Tx) releaseTurns() {
+	t.allowance.Store(nil)
 	release(t.turns)
 	t.turns = nil
 }

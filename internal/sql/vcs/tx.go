@@ -59,6 +59,7 @@ type Repo struct {
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
 	merges    queues
+	lanes     queues
 	rivals    rivals
 	supplies  supplies
 	doubts    doubts
@@ -140,6 +141,12 @@ type Tx struct {
 	earlier []repo.View
 	// turns are the branches that this transaction keeps other writers off.
 	turns []heldTurn
+	// allowance is nil unless it has those on a follower. forFollower names the one for which a voter takes them.
+	allowance   atomic.Pointer[allowance]
+	forFollower string
+	losses      losses
+	// sentBytes is the size that the stage had when a follower last sent its chunks.
+	sentBytes int64
 	// place is nil unless its statement is running again in a queue. requeued says that it has had one.
 	place    *place
 	requeued bool
@@ -198,6 +205,7 @@ func (r *Repo) newFiles() *edits.Files {
 func (t *Tx) Close() {
 	t.leavePlace()
 	t.releaseTurns()
+	t.withdrawCargo()
 	for _, s := range t.subscriptions {
 		t.repo.summarizers.leave(s)
 	}
@@ -276,7 +284,7 @@ func (t *Tx) start(ctx context.Context) error {
 	}
 	view, err := t.read(ctx)
 	if err == nil {
-		t.view = watch(view)
+		t.view = t.watch(view)
 	}
 	return err
 }

@@ -16,6 +16,8 @@ type Follower struct {
 	// Users and NewGuest are the voter's.
 	Users    access.Authenticator
 	NewGuest func() access.Guest
+	// Lags has the voter take it to be far behind all the same.
+	Lags bool
 }
 
 var _ repo.Uplinked = Follower{}
@@ -66,6 +68,7 @@ func (v *visit) Ask(ctx context.Context, e repo.Errand) (repo.Reply, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	sent := access.Errand{Subject: e.Subject, Body: e.Body, Rights: access.Holding(v.user, access.Admin)}
+	sent.Lags = v.Lags
 	if v.Users != nil {
 		rights, err := v.Users.Login(v.user, v.password)
 		if err != nil {
@@ -101,6 +104,8 @@ func (v *visit) noteKept(subject repo.Subject) {
 func (v *visit) End(subject repo.Subject) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.guest.End(subject)
-	v.noteKept(subject)
+	if subject != repo.Shipped {
+		v.guest.End(subject)
+		v.noteKept(subject)
+	}
 }
