@@ -25,6 +25,8 @@ const (
 	maxShunned = 2
 )
 
+var errDiskHangs = errors.New("the disk of this node hangs")
+
 // line is the follower's end of a connection to a voter.
 type line struct {
 	pool *pool
@@ -54,6 +56,15 @@ func (l *line) listen() error {
 			r.Refusal.voter = l.voter
 		}
 		l.replies <- r
+	}
+}
+
+// heedDisk lets go of what the voter keeps for a session that may be waiting for the follower's disk, and so cannot.
+func (l *line) heedDisk() {
+	if disk := l.pool.uplink.disk; disk.Hangs() && l.pool.subject == repo.Locks {
+		l.hangUp(errDiskHangs)
+	} else if disk.IsStuck() {
+		_ = l.conn.Send(kindStuck) // if that fails, so does listen
 	}
 }
 
@@ -223,7 +234,7 @@ func (p *pool) dial(address string) (_ *line, err error) {
 	case !spare():
 		return nil, ctx.Err()
 	}
-	go ping(l.life, l.conn, opts.Store.Head)
+	go ping(l.life, l.conn, opts.Store.Head, l.heedDisk)
 	go func() { l.hangUp(l.listen()) }()
 	return l, nil
 }

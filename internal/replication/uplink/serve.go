@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -78,11 +79,11 @@ func (h *Host) serve(ctx context.Context, conn *peer.Conn) error {
 	}
 	work, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, conn.Close)()
-	s := &stay{Host: h, conn: conn, guest: h.NewGuest(), frames: make(chan frame)}
+	s := &stay{Host: h, conn: conn, guest: h.NewGuest(), frames: make(chan frame), stuck: make(chan struct{}, 1)}
 	defer s.guest.End(repo.Locks)
 	defer s.guest.End(repo.Changes)
 	defer s.dropCargo()
-	go ping(ctx, conn, h.Head)
+	go ping(ctx, conn, h.Head, func() { h.heads.overdue(h.Head().Position) })
 	work.Go(func() error { return s.listen(ctx) })
 	work.Go(func() error { return s.obey(ctx) })
 	return work.Wait()
@@ -94,6 +95,7 @@ type stay struct {
 	conn   *peer.Conn
 	guest  access.Guest
 	frames chan frame
+	stuck  chan struct{}
 	// shown is the follower's position, by its last ping.
 	shown atomic.Uint64
 	// lapsed says that the follower believes in a turn that it has lost by lagging.
@@ -144,7 +146,8 @@ func (s *stay) listenUntilCancel(ctx context.Context) error {
 				return err
 			}
 			s.shown.Store(position)
-			s.heads.overdue(s.Head().Position)
+		case kind == kindStuck:
+			parallel.Wake(s.stuck)
 		case kind == kindCancel:
 			cancel(errCalledOff)
 			return nil
@@ -170,6 +173,8 @@ func (s *stay) obey(ctx context.Context) error {
 				s.lapsed = s.lapsed || s.guest.Keeps(repo.Changes)
 				s.guest.End(repo.Changes)
 			}
+		case <-s.stuck:
+			s.guest.End(repo.Changes)
 		case f := <-s.frames:
 			r, err := s.handle(ctx, f)
 			if cause := context.Cause(f.wanted); cause != nil && !errors.Is(cause, errCalledOff) {

@@ -31,14 +31,21 @@ type Uplink struct {
 	opts    Options
 	pools   map[repo.Subject]*pool
 	origins origins
+	disk    diskWatch
 	// life ends all lines.
 	life context.Context
 	stop context.CancelFunc
 }
 
+// diskWatch is a *disk.Watch.
+type diskWatch interface {
+	IsStuck() bool
+	Hangs() bool
+}
+
 // New returns an Uplink that must be Run.
 func New(opts Options) *Uplink {
-	u := &Uplink{opts: opts, pools: map[repo.Subject]*pool{}}
+	u := &Uplink{opts: opts, disk: opts.Store.Disk(), pools: map[repo.Subject]*pool{}}
 	u.life, u.stop = context.WithCancel(context.Background())
 	u.origins = origins{fence: u.fence, fencing: make(chan struct{}, 1)}
 	for _, subject := range []repo.Subject{repo.Changes, repo.Locks} {
@@ -111,6 +118,9 @@ func (u *Uplink) await(ctx context.Context, position reflog.Position, limit time
 func (u *Uplink) NewStage() (repo.Stage, error) {
 	if !u.Accepting() {
 		return u.opts.Node.NewStage()
+	}
+	if u.disk.Hangs() {
+		return nil, unavailable(errDiskHangs)
 	}
 	return stage{u.opts.Store.NewClientStage()}, nil
 }

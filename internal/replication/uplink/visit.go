@@ -51,6 +51,9 @@ func (v *visit) Ask(ctx context.Context, e repo.Errand) (answer repo.Reply, err 
 		return repo.Reply{}, fmt.Errorf("%w: it has read or locked too many ranges to be sent from this node; use a primary",
 			reflog.ErrInvalid)
 	}
+	if e.Subject == repo.Locks && v.uplink.disk.Hangs() {
+		return repo.Reply{}, unavailable(errDiskHangs)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if _, tied := v.kept[repo.Locks]; tied || e.Subject == repo.Locks { // only one voter has the named locks

@@ -30,6 +30,7 @@ const (
 	kindEnd                           // up: a repo.Subject
 	kindFence                         // up: a reflog.Ticket, as Voter.FenceOrigin takes it
 	kindReply                         // down: the reply to a request or a fence
+	kindStuck                         // up, beside each ping while the follower's disk is stuck: it can use no turn
 )
 
 const (
@@ -70,9 +71,10 @@ func decode[T any](body []byte) (v T, err error) {
 
 var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // these options are valid
 
-// ping runs until ctx ends or the connection breaks.
-func ping(ctx context.Context, conn *peer.Conn, head func() reflog.Head) {
+// ping runs until ctx ends or the connection breaks. It calls beside before each.
+func ping(ctx context.Context, conn *peer.Conn, head func() reflog.Head, beside func()) {
 	for parallel.Sleep(ctx, pingInterval) {
+		beside()
 		if peer.SendValue(conn, kindPing, head().Position) != nil {
 			return
 		}

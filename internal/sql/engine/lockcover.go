@@ -11,10 +11,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // A read lock covers its own account, on its own node. Nothing says which of the account's sessions work for a dump, so
-// none may open a consistent snapshot past the lock, and under the global lock none may read past it at all. They may write.
+// none may open a consistent snapshot past the lock, and under the global lock none may read past it at all. They may write,
+// if that shows them nothing.
 
 // refusedRead is the error of a read that would be past a global read lock.
 type refusedRead struct {
@@ -145,6 +147,31 @@ func mayBeOfDump(ast sqlparser.Statement) bool {
 		})
 	case *sqlparser.Explain:
 		return true
+	case *sqlparser.Insert:
+		return (len(ast.OnDup) > 0 || selectsOrJoins(ast)) && (len(ast.Returning) > 0 || keepsValues(ast))
+	case *sqlparser.Update:
+		return len(ast.Returning) > 0 || keepsValues(ast)
+	case *sqlparser.Delete:
+		return len(ast.Returning) > 0 || keepsValues(ast)
 	}
 	return false
+}
+
+// keepsValues reports whether a write may leave in its session what it has read.
+func keepsValues(write sqlparser.Statement) (keeps bool) {
+	syntax.Inspect(write, func(node sqlparser.SQLNode) {
+		call, isCall := node.(*sqlparser.FuncExpr)
+		keeps = keeps || isCall && call.Name.EqualString("last_insert_id") && len(call.Exprs) > 0
+	})
+	return keeps
+}
+
+// coverBesideWrites is for the READ locks of a session that also holds WRITE locks. That keeps no position to share, so
+// its account's snapshots are refused once those tables have changed.
+func (l *lockWitness) coverBesideWrites(tables []lockedTable) {
+	if s := l.session; l.watch == nil && len(tables) > 0 {
+		w := &lockWatch{session: s, account: s.current.rights.Author, holder: s.client.program(), position: s.tx.Position(), tables: tables}
+		w.usedByHolder.Store(true) // so its UNLOCK TABLES, which may commit, does not fail for the reads of others
+		l.hold(w)
+	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -45,16 +46,35 @@ func (l *tableLocks) areOfTables() bool { return l != nil && !l.isGlobal }
 // lockTables runs LOCK TABLES. Locking a view locks the tables that it reads.
 func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.RowIter, err error) {
 	locks := &tableLocks{}
-	var tables []sql.TableNode
-	for _, lock := range node.Locks {
-		locks.writes = locks.writes || lock.Write
-		tables = append(tables, tablesRead(ctx, lock.Table)...)
-	}
+	locks.writes = slices.ContainsFunc(node.Locks, func(lock *plan.TableLock) bool { return lock.Write })
 	if locks.writes {
 		if err := s.tx.StartWriting(); err != nil {
 			return nil, err
 		}
 	}
+	var onlyRead []lockedTable
+	for _, lock := range node.Locks {
+		tables, err := s.versionsOf(ctx, tablesRead(ctx, lock.Table))
+		if err != nil {
+			return nil, err
+		}
+		if locks.tables = append(locks.tables, tables...); !lock.Write {
+			onlyRead = append(onlyRead, tables...)
+		}
+	}
+	if locks.writes {
+		s.witness.coverBesideWrites(onlyRead)
+	} else if len(onlyRead) > 0 {
+		if err := s.witness.offer(ctx, onlyRead, ""); err != nil {
+			return nil, err
+		}
+	}
+	s.locks, s.current.commit = locks, false
+	return sql.RowsToRowIter(), nil
+}
+
+// versionsOf leaves out the tables that are not stored.
+func (s executor) versionsOf(ctx *sql.Context, tables []sql.TableNode) (locked []lockedTable, _ error) {
 	for _, t := range tables {
 		db, stored := t.Database().(database)
 		if !stored {
@@ -69,15 +89,9 @@ func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 		if err != nil {
 			return nil, err
 		}
-		locks.tables = append(locks.tables, lockedTable{database: s.locate(db.name), name: name, version: version})
+		locked = append(locked, lockedTable{database: s.locate(db.name), name: name, version: version})
 	}
-	if !locks.writes && len(locks.tables) > 0 {
-		if err := s.witness.offer(ctx, locks.tables, ""); err != nil {
-			return nil, err
-		}
-	}
-	s.locks, s.current.commit = locks, false
-	return sql.RowsToRowIter(), nil
+	return locked, nil
 }
 
 // lockEverything runs FLUSH TABLES WITH READ LOCK. If it can, it takes the position of the program's other read locks,

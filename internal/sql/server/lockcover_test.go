@@ -29,6 +29,8 @@ func TestAnOvertakenGlobalLockRefusesEachReadOfItsAccount(t *testing.T) {
 		"SET TRANSACTION ISOLATION LEVEL READ COMMITTED; " + snapshot + "; " + sumOfT,
 		"UPDATE t SET v = v + 1; " + sumOfT, "UPDATE t SET v = 0 WHERE id = 9; " + sumOfT,
 		tableLock, globalLock,
+		"INSERT INTO `dual` SELECT v FROM t RETURNING v", "UPDATE t SET v = LAST_INSERT_ID(v)",
+		"INSERT INTO t VALUES (1, 0) ON DUPLICATE KEY UPDATE v = LAST_INSERT_ID(v)",
 	} {
 		t.Run(steps, func(t *testing.T) {
 			all := strings.Split(steps, "; ")
@@ -179,4 +181,16 @@ func TestALockThatHasExpiredStillCoversItsAccount(t *testing.T) {
 		writer.must("KILL " + id)
 		worker.must(snapshot, "COMMIT")
 	}
+}
+
+func TestAReadLockBesideAWriteLockCoversItsAccountsSnapshots(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	holder, worker, writer := server.withTable(), server.connect("db"), server.connectOtherProgram()
+	holder.must("CREATE TABLE progress (step INT)", "LOCK TABLES t READ, progress WRITE", "INSERT INTO progress VALUES (1)")
+	worker.must(snapshot, "COMMIT")
+	writer.must("UPDATE t SET v = 0")
+	worker.refused(snapshot, 1297, "read lock")
+	worker.expect(sumOfT, "0")
+	holder.must("UNLOCK TABLES")
+	worker.must(snapshot, "COMMIT")
 }

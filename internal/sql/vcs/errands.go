@@ -206,14 +206,14 @@ func (t visitor) takeTurns(ctx context.Context, refs []reflog.Ref) error {
 	if t.losses.lags = said.Lags; lost == nil { // the write goes on without turns, and may be lucky
 		lost = make(chan struct{})
 	}
-	giveBack := func() {
-		if !parallel.IsClosed(lost) {
-			visit.End(repo.Changes)
-		}
-	}
+	release := func() { visit.End(repo.Changes) }
 	for _, ref := range refs {
-		t.turns = append(t.turns, heldTurn{ref: ref, position: *said.HeldAt, release: giveBack, lost: lost})
+		t.turns = append(t.turns, heldTurn{ref: ref, position: *said.HeldAt, release: release, lost: lost})
 	}
-	t.allowance.Store(&allowance{giveBack: giveBack, left: leaseTime})
+	t.allowance.Store(&allowance{left: leaseTime, giveBack: func() {
+		if !parallel.IsClosed(lost) { // or the visit may have later turns
+			release()
+		}
+	}})
 	return nil
 }
