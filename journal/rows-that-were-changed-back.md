@@ -129,9 +129,8 @@ It left two costs of digests open:
 Each of these leaves the branch as if the transaction had run alone after the others.
 
 - A change and its undoing within one transaction, merge, fast-forward or push. The branch never had the changed row.
-- A commit that a reset took off the branch again, if the voter's log has been pruned or has jumped past both. Also one that was made and
-  reset between a transaction's check and its entry, since the log compares only heads.
+- For a transaction that only locks, a commit that a reset took off the branch again, if the node's log has been pruned or has jumped
+  past both. One that writes [clashes then](one-check-before-a-commit.md).
 - A foreign key that was added and dropped again, or dropped and added as it was. The rows that it changed meanwhile do clash, and a
   replay checks the transaction's rows against the keys of the head. So no row can be wrong, and the manual was corrected.
 - Under `LOCK TABLES`, a table that was changed and restored between two of the holder's transactions.
-- On a follower, a transaction that only locks. It writes nothing, and is still compared with the head.

@@ -17,3 +17,6 @@ dropped the moves that were left.
 **Test.** `TestATransactionClashesWithACollectedCommit` and `TestAResetClashesAfterAnOlderPartOfTheLogIsPruned`. Both failed before.
 
 **Cost.** After a gap, a move that is left is checked twice, the second time by its remembered keys.
+
+**Changed later.** Nothing can tell which rows a collected commit changed, so a transaction that has missed one now gets 1213:
+see [one check before a commit](../one-check-before-a-commit.md).

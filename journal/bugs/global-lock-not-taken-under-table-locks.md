@@ -17,4 +17,6 @@ reads data left out that name, though the parser has dropped `FROM DUAL` by then
 
 **Cost.** None for a program that works with MySQL.
 
-**Left as it is.** A write may show what it has read past the lock, by `INSERT ... SELECT ... RETURNING` or `LAST_INSERT_ID(v)`. A `LOCK TABLES` with a `WRITE` in it covers nobody.
+**Mended later.** A write could show what it had read past the lock, by `RETURNING` or `LAST_INSERT_ID(v)`. It is now refused as a read is. And a
+`LOCK TABLES` with a `WRITE` in it covered nobody. Its `READ` locks now refuse the account's consistent snapshots once they are overtaken:
+`TestAReadLockBesideAWriteLockCoversItsAccountsSnapshots`. Such a lock tells no other node.

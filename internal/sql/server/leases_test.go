@@ -189,3 +189,33 @@ func TestAPushWaitsForATurnThatIsHeld(t *testing.T) {
 	holder.must("UPDATE t SET v = v + (SELECT MIN(id) FROM `db/side`.t) WHERE id = 1")
 	pushing.Wait()
 }
+
+func TestHiddenBranchesNeitherFailAUsersCommitNorWaitForIt(t *testing.T) {
+	users := new(changingRights)
+	users.now.Store(&access.Rights{Author: reflog.Author{Name: "bot"}, Grants: map[access.Pattern]access.Role{"db/bot": access.ReadWrite}})
+	node := newNode(t)
+	admin := serveAt(t, Options{Node: node}).withTable()
+	admin.must("CALL dolt_branch('bot')")
+	turns := &turnLog{Sequencer: node.Sequencer()}
+	bot := serveAt(t, Options{Node: sequencedNode{node, turns}, Users: users}).connect("db/bot")
+	for _, condition := range []string{"name = 'main'", "name = 'ma*'", "TRUE"} {
+		bot.must("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN", "SELECT name FROM dolt_branches WHERE "+condition,
+			"UPDATE t SET v = v + 1")
+		admin.must("UPDATE t SET v = v + 1")
+		onSubmit(node, func() { assert.Empty(t, admin.ask("UPDATE t SET v = v + 1")) })
+		bot.must("COMMIT")
+	}
+	assert.NotContains(t, turns.taken(), "refs/heads/main")
+}
+
+// Such a read may wait for a relay, while the write holds its turn.
+func TestAWriteChecksOtherBranchesWithoutAnotherRead(t *testing.T) {
+	node := needsNoted{newNode(t), new(atomic.Pointer[repo.Need])}
+	voter := serveAt(t, Options{Node: node})
+	voter.withTable().must("CALL dolt_branch('side')")
+	c := voter.follower().connect("db")
+	c.must("BEGIN", "SELECT * FROM `db/side`.t FOR UPDATE", "INSERT INTO t VALUES (3, 30)")
+	node.last.Store(nil)
+	c.must("COMMIT")
+	assert.Nil(t, node.last.Load())
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -56,6 +57,7 @@ func TestATurnOfTheVotersOwnQueueIsTradedForTheLeaders(t *testing.T) {
 	link := &linkToLeader{Sequencer: voter.sequencer}
 	voter.sequencer = link
 	tx := voter.Begin(nil)
+	tx.rights = access.Holding("root", access.ReadWrite)
 	defer tx.Close()
 	for _, link.leader = range []*Repo{nil, nil, leader} {
 		_, err := tx.holdTurn(t.Context(), ref)

@@ -1,0 +1,58 @@
+# One check before a commit
+
+## The problem
+
+A commit has seven ways to land, and independent, model-run tests found a write skew in five places. In each, being right rested on
+something that is only there for speed: [a queue's list](bugs/killed-commit-hides-rival.md), [a head's hash](bugs/reset-hides-rival-from-lock.md),
+[a turn](bugs/handover-lands-stale-read.md), or [a check at the statement's start](bugs/reset-passes-table-lock.md). The log compared only the heads
+of one database, so it could not catch what a way forgot.
+
+## The design
+
+A write is checked on one view. Its proposal then says what that check rests on (`sql/vcs/expect.go`):
+
+- the state of the refs that it updates, and a watch on each other ref that it depends on, in any database;
+- `CheckedAt`, the view's position.
+
+Each voter refuses it if a state differs, or if one of those refs has been forced since. Only a forced move takes a ref back to a commit, and a
+ref that is made again has a new incarnation. So a ref that passes has made no move that the check has not seen. A queued commit expects the one
+before it, and has checked the chain that leads there from its view's head.
+
+If the log was pruned under a transaction, the branch's commits stand in for it, and `CheckedAt` stays where the log ended. If the branch was
+forced since, nobody can say what the lost commits did, and the transaction clashes.
+
+## Options for "by position"
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The position of its last move in each ref | It changes the stored refs, the digest and every entry, for all nodes |
+| Each voter reads its log since the check | Voters prune and copy their logs at different times, so they could disagree |
+| A fixed table of positions, by a hash of the ref | With 120 busy bots in 1,024 slots, one ref in nine shares a slot with one for good |
+| The list of the last 32 forced refs, which merges had | [Amends elsewhere](bugs/amends-elsewhere-starve-merges.md) overflow it within a round trip, and would then starve every transaction |
+| **That list with room for 1,024** | Refs beyond the last 32 go after 32,768 positions, so a quiet cluster saves a short list |
+
+The list decides outcomes, and a Raft log outlasts an upgrade. Two voters may have applied the same old command under different releases, and so
+have different lists. So the list keeps its old rules until the first fence of this release, which empties it at the same entry on all voters.
+A write that was checked before that is tried again.
+
+## What it leaves out
+
+- A ref that is made and deleted again, or one that matches a watched pattern and is moved and reset, wholly between the check and the entry. The
+  group would have to keep names, and save them at each delete. Both changes then lie within the `COMMIT`, which can count as coming first.
+- A transaction that only locks makes no entry. It misses a commit that was both reset away and pruned.
+
+## Wrong guesses
+
+- The first test of a reset under two queued commits expected the first to win. Once the group refused what was checked before the reset, either
+  could, and the test failed in one run of 20. It now demands exactly one winner.
+- An older test demanded that a transaction outlast a commit that was reset, pruned and collected, since that had changed another row. No node can
+  know that, and it passed as well when the row was the transaction's own. It now expects 1213.
+
+## The test
+
+`TestHistoriesThroughEveryWayToLandAreSerial` has nine writers on two voters and a follower. Each reads a cell of any branch, by a subquery, a lock
+or under `SERIALIZABLE`, and stores what it saw. The lead changes, turns and answers are dropped, branches are reset and a promotion passes. The log
+is then run on a plain map. Its choices are seeded, but its order is the scheduler's, and its group is the one in memory.
+
