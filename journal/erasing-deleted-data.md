@@ -30,7 +30,7 @@ Only the chosen ones were built.
 | Compact Raft's log in memory too | A voter that is a moment behind would need a snapshot. So only the disk forgets |
 
 Copies take at most half of the room by which the disk is short of *filling*, or half the reserve, since a filling disk shortens the cluster's log.
-Further passes follow while they get further.
+Further passes follow while they get further. [That filled disks beside a backup](bugs/erasure-beside-backup-stops-writes.md), so the reserve is now lent only for room that comes back.
 
 The Raft log needs three more rules. The first draft lacked the first and the last, which reading found:
 

@@ -27,6 +27,8 @@ type CollectOptions struct {
 	// Erase, with Full, leaves no garbage in any file. That may copy the whole store, and ends its sharing of files with
 	// seeds, so it is for an operator to ask for.
 	Erase bool
+	// mayBorrow lets an erasure copy into the reserve.
+	mayBorrow bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
 	Hurry bool
 	// withoutFootholds, in a dry run, has the refs whose footholds are not marked. Unless it is nil, the disk counts as short of room.
@@ -158,7 +160,7 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	p := &pass{store: s, result: &result, pacer: pacer, opts: opts}
 	p.firstOf = func(saved *catalog) int { return c.dueTail(saved).first }
 	if opts.Erase {
-		p.erasure = newErasure(&s.space)
+		p.erasure = newErasure(&s.space, opts.mayBorrow)
 	}
 	started := time.Now()
 	err := p.run(ctx)

@@ -15,8 +15,10 @@ import (
 // none, so a crash leaves the old ones or the new. See journal/bugs/full-collection-keeps-deleted-text.md.
 
 // erase takes several passes if the disk has no room to copy all packs at once. It ends with one that gets no further.
+// A pass may fill the disk only after one whose replaced files have gone, since a reader that kept those would keep its too.
 func (c *collector) erase(ctx context.Context, opts CollectOptions) (total Collected, _ error) {
 	for unerased := math.MaxInt; ; unerased = total.FilesWithoutRoom {
+		couldBorrow := opts.mayBorrow
 		result, err := c.collect(ctx, opts)
 		result.EntriesPruned += total.EntriesPruned
 		result.ChunksRemoved += total.ChunksRemoved
@@ -28,8 +30,10 @@ func (c *collector) erase(ctx context.Context, opts CollectOptions) (total Colle
 		if err := c.erasePrunedEntries(ctx, &total); err != nil {
 			return total, err
 		}
-		total.FilesInUse, err = c.awaitReplacedFiles(ctx)
-		if err != nil || total.FilesWithoutRoom == 0 || total.FilesWithoutRoom >= unerased {
+		held, err := c.awaitReplacedFiles(ctx)
+		opts.mayBorrow = len(held) == 0
+		total.FilesInUse = len(slices.DeleteFunc(held, func(name files.Name) bool { return name.Kind == files.Index })) // which has no rows
+		if err != nil || total.FilesWithoutRoom == 0 || !opts.mayBorrow || couldBorrow && total.FilesWithoutRoom >= unerased {
 			return total, err
 		}
 	}
@@ -78,9 +82,8 @@ func (c *collector) erasePrunedEntries(ctx context.Context, result *Collected) e
 	})
 }
 
-// awaitReplacedFiles gives readers a moment to let go of the packs and segments that the catalog does not name. It
-// returns how many are left.
-func (c *collector) awaitReplacedFiles(ctx context.Context) (int, error) {
+// awaitReplacedFiles gives readers a moment to let go of the files that the catalog does not name. It returns those that are left.
+func (c *collector) awaitReplacedFiles(ctx context.Context) ([]files.Name, error) {
 	const patience, interval = 2 * time.Second, 20 * time.Millisecond
 	s := c.store
 	left, err := s.dir.List()
@@ -89,7 +92,7 @@ func (c *collector) awaitReplacedFiles(ctx context.Context) (int, error) {
 		found, err = s.dir.List()
 		unnamed := map[files.Name]bool{}
 		for _, name := range found {
-			unnamed[name] = name.Kind != files.Index
+			unnamed[name] = true
 		}
 		for f := range s.state.Load().saved.files() {
 			delete(unnamed, f.Name)
@@ -98,26 +101,30 @@ func (c *collector) awaitReplacedFiles(ctx context.Context) (int, error) {
 		if len(left) == 0 || s.opts.SyncInterval == 0 || time.Now().After(deadline) {
 			break
 		} else if !parallel.Sleep(ctx, interval) {
-			return len(left), ctx.Err()
+			return left, ctx.Err()
 		}
 	}
-	return len(left), err
+	return left, err
 }
 
 // erasure is what a pass needs to leave no garbage in any pack.
 type erasure struct {
-	// room is what it may still copy of packs that are not wasteful.
-	room int64
+	// ample and loan are what it may still copy of packs that are not wasteful. The first leaves the disk short of being tight,
+	// which would shorten the cluster's log. The second does not, and so is only for packs whose room comes back.
+	ample, loan int64
 	// rebased has the packs with a record that loses its base. That record tells of the base, so it must go too.
 	rebased map[uint32]bool
 	// left has the packs that keep garbage for want of room.
 	left map[uint32]bool
 }
 
-// newErasure leaves the disk short of being tight if it can, since that would shorten the cluster's log.
-func newErasure(space *space) *erasure {
+func newErasure(space *space, mayBorrow bool) *erasure {
 	spare, reserve := space.spare()
-	return &erasure{room: max(spare-space.tightBelow(), reserve) / 2, rebased: map[uint32]bool{}, left: map[uint32]bool{}}
+	e := &erasure{ample: (spare - space.tightBelow()) / 2, rebased: map[uint32]bool{}, left: map[uint32]bool{}}
+	if mayBorrow {
+		e.loan = reserve / 2
+	}
+	return e
 }
 
 // wants reports whether a pack has any byte that does not live. A failed write or a crash can leave some beyond its Size.
@@ -126,11 +133,15 @@ func (e *erasure) wants(p packFile) bool {
 	return p.garbage() > 0 || e.rebased[p.File.ID] || err != nil || size > p.Size
 }
 
-// takeRoom always finds room for the first pack, so that each pass gets further.
-func (e *erasure) takeRoom(bytes int64) bool {
-	if e.room <= 0 {
+// takeRoom lends the room for one pack of any size, so that each pass gets further. A pack that a backup shares gives none back.
+func (e *erasure) takeRoom(p packFile) bool {
+	switch {
+	case p.Live <= max(e.ample, 0):
+		e.ample -= p.Live
+	case e.loan > 0 && !p.File.IsShared():
+		e.loan -= p.Live
+	default:
 		return false
 	}
-	e.room -= bytes
 	return true
 }

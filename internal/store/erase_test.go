@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -115,6 +119,64 @@ func TestAnErasureNeedsNoRoomForASecondCopy(t *testing.T) {
 	require.Zero(t, f.erase(f.Head().Position).FilesWithoutRoom)
 	f.requireErased()
 	f.requireSound()
+}
+
+// sizedDisk is the real one, as if it had only so many bytes. It counts a file with several names once.
+type sizedDisk struct {
+	disk.FS
+	root string
+	size uint64
+}
+
+func (d sizedDisk) Space(string) (free, total uint64, _ error) {
+	sizes := map[uint64]int64{}
+	_ = filepath.Walk(d.root, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			sizes[info.Sys().(*syscall.Stat_t).Ino] = info.Size()
+		}
+		return nil
+	}) // a file that has gone meanwhile takes no room
+	free = d.size
+	for _, size := range sizes {
+		free -= min(free, uint64(size))
+	}
+	return free, d.size, nil
+}
+
+func TestAnErasureDoesNotFillTheDiskBesideWhatKeepsTheOldFiles(t *testing.T) {
+	for name, keep := range map[string]func(f *fixture, root string) (release func()){
+		"a reader": func(f *fixture, _ string) func() { return f.View().Release },
+		"a backup": func(f *fixture, root string) func() {
+			backup := filepath.Join(root, "backup")
+			require.NoError(f.t, os.Mkdir(backup, 0o700))
+			for _, p := range f.state.Load().saved.Packs {
+				require.NoError(f.t, os.Link(filepath.Join(f.opts.Dir, p.File.String()), filepath.Join(backup, p.File.String())))
+			}
+			return func() { require.NoError(f.t, os.RemoveAll(backup)) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, limits, opts := t.TempDir(), roomyLimits(), testOptions(vfs.NewMem())
+			limits.packBytes = 32 << 10
+			opts.FS, opts.Dir = sizedDisk{disk.System, root, 1 << 20}, filepath.Join(root, "data")
+			f := newFixture(t, opts, limits)
+			for i := 0; f.spareBytesAtLeast(360 << 10); i++ {
+				f.push(fmt.Sprint(i), f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 2000}))
+				f.push("draft", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 1, LeafSize: 100}))
+				require.NoError(t, f.Sync(t.Context()))
+			}
+			f.drop("draft")
+			require.NoError(t, f.Sync(t.Context()))
+			release := keep(f, root)
+			for range 4 {
+				require.NotZero(t, f.erase(f.Head().Position).FilesWithoutRoom)
+			}
+			require.Greater(t, f.Room().Spare, int64(200<<10))
+			release()
+			require.Zero(t, f.erase(f.Head().Position).FilesWithoutRoom)
+			f.requireErased()
+		})
+	}
 }
 
 // TestErasuresAgainstModel has them fail and lose power, among whole chunks, deltas and scripts.

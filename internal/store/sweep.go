@@ -144,7 +144,7 @@ func (sv *survivors) choosePacks() {
 		case p.isWasteful() || sv.pass.result.Full && p.isCutShort():
 			sv.moving[id] = sv.takeRoom(p.Live)
 		case erasure != nil && erasure.wants(p):
-			sv.moving[id] = erasure.takeRoom(p.Live) && sv.takeRoom(p.Live)
+			sv.moving[id] = erasure.takeRoom(p) && sv.takeRoom(p.Live)
 		case len(users[id]) == 1:
 			sv.joinable[users[id][0]] = append(sv.joinable[users[id][0]], p)
 		}

@@ -131,6 +131,16 @@ func (f *File) remove() {
 	f.count(-f.counted.Load())
 }
 
+// IsShared reports whether the file has another name, as in a backup, and so keeps its room when it is removed here.
+func (f *File) IsShared() bool {
+	info, err := f.dir.fs.Stat(f.dir.join(f.String()))
+	if err != nil {
+		return false
+	}
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && stat.Nlink > 1
+}
+
 // Sync makes the content durable. It fails for good once it has failed, or WriteBack has.
 func (f *File) Sync() error { return f.sync(f.handle.SyncData) }
 
