@@ -192,7 +192,7 @@ func TestAPushWaitsForATurnThatIsHeld(t *testing.T) {
 
 func TestHiddenBranchesNeitherFailAUsersCommitNorWaitForIt(t *testing.T) {
 	users := new(changingRights)
-	users.now.Store(&access.Rights{Author: reflog.Author{Name: "bot"}, Grants: map[access.Pattern]access.Role{"db/bot": access.ReadWrite}})
+	users.grant("db/bot")
 	node := newNode(t)
 	admin := serveAt(t, Options{Node: node}).withTable()
 	admin.must("CALL dolt_branch('bot')")
