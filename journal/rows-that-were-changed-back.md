@@ -128,7 +128,8 @@ It left two costs of digests open:
 
 Each of these leaves the branch as if the transaction had run alone after the others.
 
-- A change and its undoing within one transaction, merge, fast-forward or push. The branch never had the changed row.
+- A change and its undoing within one transaction, merge, fast-forward or push. The branch never had the changed row. A transaction
+  that does so still [counts as having locked it](bugs/lock-row-in-one-transaction.md).
 - For a transaction that only locks, a commit that a reset took off the branch again, if the node's log has been pruned or has jumped
   past both. One that writes [clashes then](one-check-before-a-commit.md).
 - A foreign key that was added and dropped again, or dropped and added as it was. The rows that it changed meanwhile do clash, and a

@@ -254,3 +254,24 @@ func TestASecondRunOnAnotherDefaultBranchStaysOutOfTheOldQueue(t *testing.T) {
 	c.must("UPDATE t SET v = v + 1 WHERE id = 1")
 	neighbour.expect("SELECT v FROM t", "11; 0")
 }
+
+// Neither commit changes the lock row, but MySQL would have kept the two apart.
+func TestARowThatIsAddedAndRemovedInOneTransactionGuardsTheReadsBetween(t *testing.T) {
+	for _, c := range []struct{ locks, first, second, want string }{
+		{"name CHAR(9) PRIMARY KEY", "a", "a", "^error 1213"},
+		{"name CHAR(9) PRIMARY KEY", "a", "b", "^$"},
+		{"id INT PRIMARY KEY AUTO_INCREMENT, name CHAR(9) UNIQUE", "a", "a", "^error 1213"},
+	} {
+		server := serve(t, Options{Node: newNode(t)})
+		first, second := server.withTable(), server.connect("db")
+		first.must("CREATE TABLE locks (" + c.locks + ")")
+		book := func(teller testClient, lock string, id int) {
+			teller.must("BEGIN", "INSERT INTO locks (name) VALUES ('"+lock+"')", "SELECT * FROM t WHERE id > 2",
+				fmt.Sprintf("INSERT INTO t VALUES (%d, 0)", id), "DELETE FROM locks WHERE name = '"+lock+"'")
+		}
+		book(first, c.first, 3)
+		book(second, c.second, 4)
+		first.must("COMMIT")
+		assert.Regexp(t, c.want, second.ask("COMMIT"), "%+v", c)
+	}
+}

@@ -291,9 +291,12 @@ func (r *Root) ProtectWrite(ctx *sql.Context, w *Writer, before, after layout.Ro
 	// Without a key, a removed copy is hidden among those that the transaction has added.
 	hidden := l.Keyless && original.Exists() && CopiesOf(original) < CopiesOf(after) && CopiesOf(after) < CopiesOf(before)
 	switch {
-	case hidden, !original.Exists() && !after.Exists(): // neither is a way to lock a row
+	case hidden, !original.Exists() && !after.Exists(): // neither protects all later reads, as a lock does
 		r.Protection.addRow(name, l.Primary, key)
 		r.Protection.undone = true
+		if !l.Keyless { // but a rival that has held the same key must have its own checked
+			r.Protection.marks.noteLock(name, l.Primary, key)
+		}
 	case SameRow(original, after):
 		r.Protection.lockRow(name, l.Primary, key)
 	}
@@ -307,6 +310,8 @@ func (p *protection) keepPassingValues(ctx *sql.Context, w *Writer, original, be
 		if len(ix.Before) > 0 && ix.Index.Unique && !KeepsEntry(w.Table.Layout, ix.Index, original, before) {
 			if err := p.addValueOf(ctx, w, ix, before, ix.Before); err != nil {
 				return err
+			} else if !ix.Index.HasNull(ix.Before) { // a rival may have held the value in any row
+				p.marks.noteLock(w.Name, nil, nil)
 			}
 		}
 	}
