@@ -41,6 +41,8 @@ type Builder struct {
 	Root, Dir string
 	// Overlay changes the sources. Builders that differ in it must differ in Dir.
 	Overlay Overlay
+
+	hasLowThresholds bool
 }
 
 // Program has the tests of one package.
@@ -51,7 +53,8 @@ type Program struct {
 	// Root is the module, or a copy of it, in which the tests find their data.
 	Root string
 
-	path, converter string
+	path, converter  string
+	hasLowThresholds bool
 }
 
 // Packages expands patterns as the go command does, and leaves out the packages that have no tests.
@@ -80,7 +83,7 @@ func (b Builder) Tests(runtime Runtime, packages ...string) ([]Program, error) {
 	var batches []map[string]string
 	namesakes := map[string]int{}
 	for _, pkg := range packages {
-		p := Program{pkg, runtime, b.Root, filepath.Join(b.Dir, string(runtime), pkg+".test"), converter}
+		p := Program{pkg, runtime, b.Root, filepath.Join(b.Dir, string(runtime), pkg+".test"), converter, b.hasLowThresholds}
 		programs = append(programs, p)
 		batch := namesakes[path.Base(pkg)]
 		if namesakes[path.Base(pkg)]++; batch == len(batches) {

@@ -83,6 +83,9 @@ func (j Job) Do(ctx context.Context) (*Outcome, error) {
 // Repeat returns the shell command, for the module's root, that does the job again.
 func (j Job) Repeat() string {
 	words := []string{"go", "run", "./test/suite", "-runtime", string(j.Runtime), "-order", fmt.Sprint(j.Order)}
+	if j.hasLowThresholds {
+		words = append(words, "-low-thresholds")
+	}
 	if j.Run != "" {
 		words = append(words, "-run", "'"+j.Run+"'")
 	}

@@ -29,6 +29,11 @@ var (
 	storm = regexp.MustCompile(`Storm|^TestNemesis$`)
 	// seeded are the simulations that draw a whole run from -seed.
 	seeded = regexp.MustCompile(`^Test(Random|Simulation|ManyReplicas|DaysPass)`)
+	// withLowThresholds are the packages of `make test-thresholds`.
+	withLowThresholds = []string{
+		"./internal/sql/table", "./internal/sql/table/merge", "./internal/sql/table/write",
+		"./internal/sql/vcs", "./internal/sql/engine", "./internal/sql/server",
+	}
 	// seedsAtOnce are a few seconds of work. They are too few for a test to demand that they reach every rare path.
 	seedsAtOnce = map[string]int{simulator: 3, consensus: 50}
 )
@@ -69,6 +74,8 @@ type catalogue struct {
 	mu               sync.Mutex
 	storms, others   deck[string]
 	random, scripted deck[simulation]
+	// packages has, for each of the others, all its tests on the real clock.
+	packages deck[harness.Job]
 }
 
 func newCatalogue(ctx context.Context, work, only string) (*catalogue, error) {
@@ -93,7 +100,10 @@ func newCatalogue(ctx context.Context, work, only string) (*catalogue, error) {
 	if err := c.addSimulations(ctx, b); err != nil {
 		return nil, err
 	}
-	if len(c.storms.all)+len(c.others.all)+len(c.random.all)+len(c.scripted.all) == 0 {
+	if err := c.addPackages(ctx, b); err != nil {
+		return nil, err
+	}
+	if len(c.packages.all)+len(c.storms.all)+len(c.others.all)+len(c.random.all)+len(c.scripted.all) == 0 {
 		return nil, errors.New("no test matches")
 	}
 	return c, nil
@@ -119,11 +129,27 @@ func (s shelf) wanted(tests []string) []string {
 	return slices.DeleteFunc(tests, func(name string) bool { return !s.pattern.MatchString(name) })
 }
 
-func (c *catalogue) addClusters(ctx context.Context, s shelf) error {
-	for _, folder := range []string{"internal", "test"} {
-		if err := os.CopyFS(filepath.Join(s.Dir, treeCopy, folder), os.DirFS(folder)); err != nil {
-			return err
+// copyTree leaves out what builds make, and the history.
+func copyTree(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	names := []string{"-R", "-t", to}
+	for _, entry := range entries {
+		if !slices.Contains([]string{"bin", "dist", ".git"}, entry.Name()) {
+			names = append(names, filepath.Join(from, entry.Name()))
 		}
+	}
+	if err := os.MkdirAll(to, 0o755); err != nil {
+		return err
+	}
+	return exec.Command("cp", names...).Run()
+}
+
+func (c *catalogue) addClusters(ctx context.Context, s shelf) error {
+	if err := copyTree(s.Root, filepath.Join(s.Dir, treeCopy)); err != nil {
+		return err
 	}
 	product, err := s.Product()
 	if err != nil {
@@ -185,6 +211,41 @@ func (c *catalogue) addSimulations(ctx context.Context, s shelf) error {
 	return err
 }
 
+func (c *catalogue) addPackages(ctx context.Context, s shelf) error {
+	all, allErr := harness.Packages(s.Root, "./...")
+	writing, writingErr := harness.Packages(s.Root, withLowThresholds...)
+	lowered, loweredErr := s.WithLowThresholds()
+	if err := errors.Join(allErr, writingErr, loweredErr); err != nil {
+		return err
+	}
+	all = slices.DeleteFunc(all, func(pkg string) bool { return pkg == faults })
+	return errors.Join(c.addEach(ctx, s, all), c.addEach(ctx, shelf{lowered, s.pattern}, writing))
+}
+
+func (c *catalogue) addEach(ctx context.Context, s shelf, packages []string) error {
+	programs, err := s.programs(harness.Ordinary, packages...)
+	if err != nil {
+		return err
+	}
+	for _, program := range programs {
+		job := c.clusters
+		job.Program = program
+		job.Root = c.clusters.Root
+		tests, listErr := job.List(ctx)
+		simulated, simulatedErr := harness.SimulatedTests(program.Package)
+		if err := errors.Join(listErr, simulatedErr); err != nil {
+			return err
+		}
+		if tests = slices.DeleteFunc(s.wanted(tests), func(name string) bool { return slices.Contains(simulated, name) }); len(tests) > 0 {
+			if job.Run = s.pattern.String(); len(simulated) > 0 {
+				job.Skip = harness.Exactly(simulated...)
+			}
+			c.packages.all = append(c.packages.all, job)
+		}
+	}
+	return nil
+}
+
 func (c *catalogue) add(name string, programs ...harness.Program) {
 	to := &c.scripted
 	if seeded.MatchString(name) && seedsAtOnce[programs[0].Package] > 0 {
@@ -204,6 +265,19 @@ func (c *catalogue) drawClusters(cores int) (job harness.Job, ok bool) {
 	job.Run, job.Order, job.Timeout = harness.Exactly(tests...), newSeed(), 30*time.Minute
 	job.Args = []string{fmt.Sprint("-seed=", job.Order)}
 	return job, len(tests) > 0
+}
+
+// drawPackage returns the tests of one on the real clock, shuffled.
+func (c *catalogue) drawPackage() (job harness.Job, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.packages.all) == 0 {
+		return job, false
+	}
+	job = c.packages.deal()
+	job.Order, job.Timeout = newSeed(), 30*time.Minute
+	job.Args = []string{fmt.Sprint("-test.shuffle=", job.Order)}
+	return job, true
 }
 
 // drawSimulation returns a random run for every two scripted ones, which are many and mostly short.

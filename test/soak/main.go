@@ -1,5 +1,5 @@
-// Soak searches for failures that come only now and then. It runs the storms and the simulations again and again with
-// new seeds and orders, counts each test's failures, and keeps their evidence.
+// Soak searches for failures that come only now and then. It runs the storms, the simulations and all other tests again and again
+// with new seeds and orders, counts each test's failures, and keeps their evidence.
 package main
 
 import (
@@ -67,7 +67,7 @@ func soak(ctx context.Context) error {
 }
 
 // takeTurns gives the machine to the clusters, which run on the real clock, and only then to the simulations, for half
-// as long.
+// as long. The packages' tests run beside those, on busy cores, and as many at once as in `make test`.
 func takeTurns(ctx context.Context, tests *catalogue, tally *tally) error {
 	began := time.Now()
 	if job, ok := tests.drawClusters(runtime.NumCPU()); ok {
@@ -77,10 +77,14 @@ func takeTurns(ctx context.Context, tests *catalogue, tally *tally) error {
 	}
 	end := time.Now().Add(max(leastTurn, time.Since(began)/2))
 	var workers errgroup.Group
-	for range runtime.NumCPU() {
+	for i := range runtime.NumCPU() + 1 {
+		draw := tests.drawSimulation
+		if i%8 == 0 {
+			draw = tests.drawPackage
+		}
 		workers.Go(func() error {
 			for ctx.Err() == nil && time.Now().Before(end) {
-				job, ok := tests.drawSimulation()
+				job, ok := draw()
 				if !ok {
 					break
 				}

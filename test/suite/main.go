@@ -14,7 +14,6 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -79,8 +78,7 @@ func test(ctx context.Context, patterns, args []string) error {
 		defer os.RemoveAll(builder.Dir)
 	}
 	if *lowered {
-		builder.Dir, builder.Overlay = filepath.Join(builder.Dir, "low-thresholds"), harness.Overlay{}
-		if err := builder.Overlay.Apply(root, lowThresholds...); err != nil {
+		if builder, err = builder.WithLowThresholds(); err != nil {
 			return err
 		}
 	}
