@@ -24,3 +24,17 @@ So no code of a lookup decides whether it is long, and a new wait or loop is cov
 
 ## What it costs
 
+`BenchmarkQueries` in `internal/sql/engine`, on four cores of a busy virtual machine. Each cell has the best, the median and the worst of 30 short runs, in µs. The two programs alternated five times.
+The second also copies the fields that it holds, and takes a step each 64 rows. No allocation was added, and no difference shows above the noise.
+
+| Lookup | Before | After |
+|---|---|---|
+| By key | 3.1, 5.2, 6.1 | 3.1, 4.7, 6.3 |
+| 100 rows of a range | 16.6, 23.2, 29.9 | 17.3, 20.7, 30.5 |
+| The same, sorted | 25.5, 36.1, 47.9 | 25.7, 32.4, 45.9 |
+| The same, distinct | 26.2, 38.2, 50.2 | 27.4, 37.9, 52.5 |
+| By an index | 12.3, 19.1, 23.5 | 13.0, 18.7, 25.0 |
+| A join | 33.7, 49.5, 60.5 | 33.6, 45.0, 60.0 |
+| A window | 45.4, 59.5, 78.6 | 42.8, 59.5, 82.4 |
+
+On a busy node a lookup that works for over about 0.7 ms now waits for turns, as a planned query does. Before, it did so after 4,096 rows. Nothing here was run on 32 cores.

@@ -79,3 +79,20 @@ In the worst run the shared disk took 77 ms for one sync of the voters, and four
 | A collection at the origin, which big edits are the likeliest to set off | Statements took twice as long during one |
 
 The first four come to about 3 ms, and the best p99 of any run was 71. So the target also needs [sending ahead](trees-built-ahead.md#sending-ahead), or quicker statements.
+
+## Removed
+
+The mapping ahead [killed a primary](bugs/mapped-heap-meets-data-limit.md) whose data segment was limited after its start. It went, and with it the huge pages and the runway, which need it. 790b9cba has the code.
+
+One program was built with and without them, and the runs alternated. A primary, a relay, a replica and the generator shared four cores of a busy virtual machine, whose kernel gives huge pages on advice.
+The load was `--scenario changesets --branches 10 --features 300000 --data 1MB --commits 60/s --duration 20s --warmup 3s --queries 200`, without slow links.
+
+| | With | Without |
+|---|---|---|
+| The primary's CPU for a changeset, ms | 11.5, 11.5, 11.5 | 10.3, 11.3, 10.7 |
+| Median lag, ms | 9.1, 12.0, 9.1 | 8.7, 10.1, 9.5 |
+| p99, ms | 53, 50, 50 | 48, 50, 46 |
+| The primary's memory, MB | 1,477, 1,281, 1,241 | 1,313, 1,369, 1,157 |
+
+No cost shows at this size. [On 32 cores at 350 a second](the-origins-cpu.md#the-changes) huge pages had saved a sixth of the primary's CPU while its heap grew. That was not run again, and may be lost.
+A kernel that is set to give huge pages always still does.

@@ -50,7 +50,7 @@ Each was first tried by a switch. Cells list single runs, which alternated.
 Go has no setting for this, and its mapping drops earlier advice. So a voter allocates up to 4 GiB at its start without touching them, frees them, and advises that range.
 The first 256 MiB keep small pages. The runtime cannot count what fills a huge page, so the advice is withdrawn once it has mapped three quarters of `memory_limit`.
 Taking the range off the limit was built first, but at the default limit that could cover only 768 MiB. The trial gave huge pages to all nodes. As built, only voters get them, since a replica should stay small.
-Nothing changes where the kernel gives huge pages always or never.
+Nothing changes where the kernel gives huge pages always or never. ([Later removed.](pages-ahead-of-the-heap.md#removed))
 
 **Fewer parts.** An edit or a merge was cut into up to 20 parts, whose seams are written twice, even when no core was free to take them. Now there are as many as
 [the crew](a-crew-for-bursts.md) has hands ready, and at least four. It gains only in overload.
