@@ -38,6 +38,8 @@ const (
 	askPatience = time.Second
 	// redialPatience is short, since the fault that ended a connection may hold up the next, while Raft goes round it.
 	redialPatience = askPatience / 4
+	// stuckVotersTurn lets a voter whose disk is stuck end a statement that needs no disk.
+	stuckVotersTurn = 3 * time.Second
 	// maxQuestionBody leaves room for a bundle within peer.MaxRequest.
 	maxQuestionBody = 1 << 20
 )
@@ -231,7 +233,11 @@ func (g sequencer) AskLeader(
 				return repo.Answer{Body: r.body, End: func() {}, Lost: a.life.Done()}, nil
 			}
 			// A voter's writer may be stuck with its disk, while its pings go on.
-			kept, giveBack := g.seat.endingWhen(a.life, askPing, func(s standing) bool { return !s.current || s.isStuck })
+			atLeast := askPing
+			if g.store.Disk().IsStuck() { // this writer has come so far without it
+				atLeast = stuckVotersTurn
+			}
+			kept, giveBack := g.seat.endingWhen(a.life, atLeast, func(s standing) bool { return !s.current || s.isStuck })
 			a.keep(kept)
 			context.AfterFunc(kept, end)
 			return repo.Answer{Body: r.body, End: giveBack, Lost: kept.Done()}, nil

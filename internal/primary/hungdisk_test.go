@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -17,11 +18,10 @@ import (
 
 var shipped = chunktest.Shape{Depth: 2, Fanout: 20, LeafSize: 4000}
 
-// hang holds up all writes of some voters, and gives each one to wait for that is not its Raft log's.
+// hang holds up the syncs of some voters, and gives each one to wait for that is not its Raft log's.
 func (r *rig) hang(nodes ...*node) (resume func()) {
 	resume = r.stall(nodes...)
 	for _, n := range nodes {
-		n.stallsWrites.Store(true)
 		go func() {
 			_, _ = disk.WriteDraft(n.opts.FS, n.opts.Dir+"/scratch", nil)
 		}()
@@ -43,11 +43,19 @@ func TestALargeWriteEndsWhoeverHasTheDiskThatHangs(t *testing.T) {
 				hung := append(others, leader)[:voters.hung]
 				resume := r.hang(hung...)
 
-				for _, most := range []time.Duration{12 * time.Second, time.Second} {
+				refusedWithin := func(most time.Duration) {
 					began := time.Now()
 					require.ErrorIs(t, hung[0].set(main, r.graph.Tree(shipped)), repo.ErrUnavailable)
 					require.Less(t, time.Since(began), most)
 				}
+				// Other voters would wait for the mutex of a write that hangs, and simulated time would stand still.
+				if voters.count == 1 {
+					leader.stallsWrites.Store(true)
+					refusedWithin(12 * time.Second)
+				} else {
+					time.Sleep(12 * time.Second)
+				}
+				refusedWithin(time.Second)
 				require.Equal(t, name == "a follower", hung[0].StandsAside())
 				require.False(t, leader.StandsAside())
 				for _, n := range r.nodes {
@@ -92,7 +100,24 @@ func TestAStageThatOutgrowsMemoryFailsWhileTheDiskHangs(t *testing.T) {
 			}
 			return err
 		}
-		r.hang(only)
+		only.stallsWrites.Store(true)
+		r.stall(only)
 		require.ErrorIs(t, put(), disk.ErrHung)
+	})
+}
+
+func TestAVoterWhoseDiskHangsStillGetsShortTurns(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		_, holder, _, _ := r.lend()
+		r.hang(holder)
+		time.Sleep(time.Minute)
+		answer, err := sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.False(t, parallel.IsClosed(answer.Lost))
+		time.Sleep(2 * time.Second)
+		require.True(t, parallel.IsClosed(answer.Lost))
 	})
 }

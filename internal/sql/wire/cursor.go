@@ -14,6 +14,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
@@ -85,15 +86,15 @@ func (k *Cursor) Add(batch *sqltypes.Result) error {
 
 func (k *Cursor) spill() (err error) {
 	if k.file == nil {
-		if k.file, err = os.CreateTemp(k.space.dir, ".cursor-"); err != nil {
-			return err
-		}
-		// Without a name, the file is gone even if the node is killed.
-		if err := os.Remove(k.file.Name()); err != nil {
+		if k.file, err = atomicfile.Anonymous(k.space.dir); err != nil {
 			return err
 		}
 	}
-	_, err = k.memory.WriteTo(k.file)
+	file, rows := k.file, k.memory
+	err = disk.OnScratch(func() error {
+		_, err := rows.WriteTo(file)
+		return err
+	})
 	k.memory = bytes.Buffer{}
 	return err
 }
@@ -102,7 +103,7 @@ func (k *Cursor) spill() (err error) {
 func (k *Cursor) Close() {
 	k.space.free.Release(k.size)
 	if k.file != nil {
-		_ = k.file.Close()
+		disk.CloseScratch(k.file)
 	}
 }
 

@@ -262,3 +262,23 @@ func TestTheLastCheckWaitsForAVoterThatIsStopping(t *testing.T) {
 		require.NotSame(t, stopped, voters[2].process)
 	})
 }
+
+func TestADiskThatHangsAtAnyVoterHoldsUpNoWriteForLong(t *testing.T) {
+	for hung, whose := range []string{"the leader's", "another's"} {
+		t.Run(whose, func(t *testing.T) {
+			withRealVoters(t, 3, func(g *realGroup, voters []*realVoter) {
+				voters[hung].diskHangs.Store(true)
+				require.Less(t, g.slowestWrite(g.writeFor(11*time.Second, voters[2])), 5*time.Second)
+				require.True(t, voters[hung].process.group.StandsAside())
+				require.NotSame(t, voters[hung], g.leader())
+
+				big := g.w.graph.Tree(shipped)
+				refused := voters[hung].process.write(big.Chunks, g.move("refused", big.Root))
+				g.w.await("the large write ends", 5*time.Second, func() bool { return refused.answered })
+				require.True(t, refused.isRefused())
+				g.confirm(voters[2].process.write(big.Chunks, g.move("taken", big.Root)))
+				g.w.awaitCurrent(g.w.nodes...)
+			})
+		})
+	}
+}

@@ -182,11 +182,10 @@ func (p *voterProcess) delayDisk(op errorfs.Op) error {
 	if delay := p.read.Load(); delay > 0 && op.Kind == errorfs.OpFileReadAt {
 		parallel.Sleep(p.life, time.Duration(delay))
 	}
-	isWrite := op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose
-	for isWrite && p.isUp.Load() && p.diskHangs.Load() && parallel.Sleep(p.life, time.Second) {
-		continue
-	}
 	if p.isUp.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		// Only syncs hang. Plain writes are made under mutexes, and simulated time stands still while anybody waits for one.
+		for p.diskHangs.Load() && parallel.Sleep(p.life, time.Second) {
+		}
 		slow := &p.storeSync
 		if strings.HasPrefix(op.Path, wal.DirIn(dataDir)) {
 			slow = &p.logSync

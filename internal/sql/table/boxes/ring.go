@@ -42,7 +42,9 @@ func (r *ring) write(data []byte) int64 {
 	}
 	r.end.Store(position + length)
 	r.taken.Store(min(r.size, r.taken.Load()+length))
-	if _, err := r.file.WriteAt(data, position%r.size); err != nil {
+	// No other write begins while one hangs, so a late one finds its place unused.
+	file, offset := r.file, position%r.size
+	if disk.OnScratch(func() (err error) { _, err = file.WriteAt(data, offset); return err }) != nil {
 		return -1
 	}
 	return position
@@ -63,7 +65,7 @@ func (r *ring) empty() {
 	if r.taken.Load() == 0 {
 		return
 	}
-	if r.end.Add(r.size); r.file.Truncate(0) == nil {
+	if r.end.Add(r.size); disk.OnScratch(func() error { return r.file.Truncate(0) }) == nil {
 		r.taken.Store(0)
 	}
 }

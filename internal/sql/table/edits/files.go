@@ -26,10 +26,11 @@ type Files struct {
 
 // file is written once, by one goroutine, and then read by any.
 type file struct {
-	owner *Files
-	disk  *os.File
-	out   *disk.ScratchFile
-	size  int64
+	owner  *Files
+	disk   *os.File
+	out    *disk.ScratchFile
+	size   int64
+	closed atomic.Bool
 }
 
 func (f *Files) create() (*file, error) {
@@ -75,7 +76,8 @@ func (f *file) close() {
 	f.owner.mu.Lock()
 	delete(f.owner.open, f)
 	f.owner.mu.Unlock()
-	if f.disk.Close() == nil {
+	if !f.closed.Swap(true) {
+		disk.CloseScratch(f.disk)
 		f.owner.total.Add(-f.size)
 	}
 }
