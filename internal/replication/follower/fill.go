@@ -50,6 +50,7 @@ func (f *Follower) fillGaps(ctx context.Context) {
 	for f.awaitGap(ctx) {
 		began := time.Now()
 		attempt, interrupt := context.WithCancel(ctx)
+		f.abandonment.listing()
 		f.interruptFill.Store(&interrupt)
 		if diskPause.Last() > 0 {
 			// What was read through may be taking the room that the same data needs in the store.
@@ -57,6 +58,7 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		}
 		route, rerouted := f.Route()
 		err := f.fill(attempt)
+		f.abandonment.resting()
 		var wait time.Duration
 		switch {
 		case err == nil:
@@ -109,9 +111,7 @@ func (f *Follower) watchFill(ctx context.Context) {
 	for ctx.Err() == nil {
 		hadGap, whole, copied := f.store.HasGap(), f.store.WholeAt(), f.transfer.Copied()
 		parallel.Sleep(ctx, patience)
-		if f.abandonment.due(f.transfer.Received()) {
-			f.restartFill()
-		}
+		f.abandonment.review(f.transfer.Received())
 		if hadGap && f.store.WholeAt() == whole && f.transfer.Copied() == copied {
 			f.fillFailure.CompareAndSwap(nil, stalled)
 		} else {
@@ -130,15 +130,21 @@ func (f *Follower) awaitGap(ctx context.Context) bool {
 
 // fill fetches all the chunks that the store lacks up to its present position.
 func (f *Follower) fill(ctx context.Context) error {
+	began := time.Now()
 	gap, unpin, err := f.pinGap()
 	if err != nil {
 		return err
 	}
 	defer unpin()
-	if err := f.transfer.Replay(ctx, gap.Until); err != nil {
+	waited := f.abandonment.waiting(gap.Until, time.Since(began))
+	err = f.transfer.Replay(ctx, gap.Until)
+	if waited(); err != nil {
 		return err
 	}
-	ended := f.abandonment.loading(gap.Until)
+	if err := ctx.Err(); err != nil { // or it would count as a restart of the loading
+		return err
+	}
+	ended := f.abandonment.loading(f.transfer.Received())
 	lease, err := f.transfer.Fill(ctx, gap.Targets)
 	ended(err == nil)
 	if err != nil {

@@ -140,6 +140,7 @@ func NewFollower(opts Options) *Follower {
 		transfer: opts.Exchange, warmer: newWarmer(), turn: make(chan struct{}, 1),
 		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
+	f.abandonment.restart = f.restartFill
 	config := protocol.Config{
 		Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings,
 		SiblingAddress: opts.Exchange.SiblingAddress(), IsOwnHost: opts.Exchange.IsOwnHost,
