@@ -109,7 +109,8 @@ func collectedCommits(ctx context.Context, opts Options, omitted omissions) (gon
 	if opts.Store.KeepsHistory() {
 		return nil, nil
 	}
-	s, began, tried := &salvage{store: opts.Store, format: opts.Format}, time.Now(), map[chunk.Addr]bool{}
+	s, tried := &salvage{store: opts.Store, format: opts.Format}, map[chunk.Addr]bool{}
+	fetch := omitted.within(bridgePatience, opts.FetchOld)
 	for record := range s.recordsAfter(newFloor(opts)) {
 		isOnNoRelay := record.Entry.Position <= opts.OnRelays.After || record.Entry.Position > opts.OnRelays.Last
 		for _, c := range record.Entry.Changes {
@@ -119,12 +120,8 @@ func collectedCommits(ctx context.Context, opts Options, omitted omissions) (gon
 				}
 				tried[target] = true
 				buildsOnGone := target == c.New && c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old)
-				switch {
-				case !isOnNoRelay || buildsOnGone || opts.FetchOld == nil:
-				case time.Since(began) >= bridgePatience:
-					omitted[target] = errOutOfTime
-				default:
-					if err := opts.FetchOld(ctx, []chunk.Addr{target}, nil); err != nil {
+				if isOnNoRelay && !buildsOnGone && opts.FetchOld != nil {
+					if err := fetch(ctx, []chunk.Addr{target}, nil); err != nil {
 						return nil, err
 					}
 				}

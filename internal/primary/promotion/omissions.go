@@ -3,6 +3,7 @@ package promotion
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -36,6 +37,18 @@ func (o omissions) noting(fetch Fetch) Fetch {
 			delete(o, root)
 		}
 		return err
+	}
+}
+
+// within returns a fetch that notes as omitted all that it is asked for after a time.
+func (o omissions) within(patience time.Duration, fetch Fetch) Fetch {
+	began := time.Now()
+	return func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
+		if time.Since(began) < patience {
+			return fetch(ctx, roots, atHand)
+		}
+		o.note(roots, errOutOfTime)
+		return nil
 	}
 }
 

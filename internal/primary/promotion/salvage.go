@@ -99,9 +99,12 @@ func (s *salvage) fill(ctx context.Context, fetch, fetchOld Fetch) error {
 		return err
 	}
 	if !slices.ContainsFunc(targets, s.lacks) {
-		fetch = fetchOld
+		fetch = s.omitted.within(bridgePatience, fetchOld)
 	}
-	// One lost commit fails that as a whole, so the rest is asked for one by one, the oldest first.
+	if err := s.fetchInBatches(ctx, fetch); err != nil {
+		return err
+	}
+	// One lost commit fails a fetch as a whole, so the rest is asked for one by one, the oldest first.
 	tried := map[chunk.Addr]bool{}
 	try := func(target chunk.Addr, carried []byte) error {
 		if tried[target] || !s.lacks(target) {
@@ -129,6 +132,38 @@ func (s *salvage) fill(ctx context.Context, fetch, fetchOld Fetch) error {
 		}
 	}
 	return s.failure
+}
+
+// A batch takes as many round trips as one commit does.
+const mostInBatch, leastInBatch = 1024, 8
+
+// fetchInBatches gets most of the commits of the log that survivors have. It halves a batch that fails.
+func (s *salvage) fetchInBatches(ctx context.Context, fetch Fetch) error {
+	var halve func([]chunk.Addr) error
+	halve = func(commits []chunk.Addr) error {
+		if commits = slices.DeleteFunc(slices.Clone(commits), func(c chunk.Addr) bool { return !s.lacks(c) }); len(commits) < leastInBatch {
+			return nil
+		}
+		if err := fetch(ctx, commits, nil); err != nil || s.omitted[commits[0]] != nil { // no half would get an answer either
+			return err
+		}
+		return cmp.Or(halve(commits[:len(commits)/2]), halve(commits[len(commits)/2:]))
+	}
+	var batch []chunk.Addr
+	for record := range s.records() {
+		for _, target := range append(record.Entry.OldTargets(), record.Entry.Targets()...) {
+			if s.lacks(target) && !slices.Contains(batch, target) {
+				batch = append(batch, target)
+			}
+			if len(batch) == mostInBatch {
+				if err := halve(batch); err != nil {
+					return err
+				}
+				batch = nil
+			}
+		}
+	}
+	return halve(batch)
 }
 
 // fetchWith begins a fetch with the chunks that a bundle carries. Its bases may be lost too. If it is unreadable for

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,45 @@ func TestAPromotionNeedsRoomOnlyForWhatItsRefsReach(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []chunk.Addr{passing.Root}, gone)
 	require.Equal(t, []chunk.Addr{passing.Root, passing.Root}, spared, "both ask for it, in case it fits")
+}
+
+func TestAPromotionFetchesOldCommitsInFewRoundTripsAndEndsInTime(t *testing.T) {
+	const commits, oneFetch = 700, 400 * time.Millisecond
+	for name, isLost := range map[string]func(int) bool{
+		"a survivor has all": func(int) bool { return false }, "one is lost": func(i int) bool { return i == 300 },
+		"all are lost": func(int) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				st, point := newReplica(t)
+				graph, survivors := chunktest.NewGraph(1), map[chunk.Addr][]chunk.Chunk{}
+				live := graph.Tree(chunktest.Shape{LeafSize: 100})
+				point(live.Root, live.Chunks)
+				for i := range commits {
+					passing := graph.Tree(chunktest.Shape{LeafSize: 100})
+					if point(passing.Root, nil); !isLost(i) {
+						survivors[passing.Root] = passing.Chunks
+					}
+					point(live.Root, nil)
+				}
+				fetch := func(ctx context.Context, roots []chunk.Addr, _ []chunk.Chunk) error {
+					time.Sleep(oneFetch)
+					var all []chunk.Chunk
+					for _, root := range roots {
+						if all = append(all, survivors[root]...); survivors[root] == nil {
+							return nil
+						}
+					}
+					return st.Apply(ctx, store.Batch{Chunks: all})
+				}
+				s, began := &salvage{store: st, format: chunktest.Format{}, omitted: omissions{}}, time.Now()
+				require.NoError(t, s.fill(t.Context(), fetch, fetch))
+				require.LessOrEqual(t, time.Since(began), bridgePatience+2*oneFetch)
+				for root := range survivors {
+					require.False(t, s.lacks(root))
+				}
+				require.Equal(t, len(survivors) == 0, len(s.omitted) > 0)
+			})
+		})
+	}
 }
