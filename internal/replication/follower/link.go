@@ -34,6 +34,7 @@ const (
 type link struct {
 	f       *Follower
 	address string
+	tenure  uint64
 	life    context.Context
 	stop    context.CancelFunc
 	outbox  chan outgoing
@@ -58,18 +59,18 @@ type outgoing struct {
 
 // dialUpstreams makes the links match those that the core wants. The caller holds the lock.
 func (f *Follower) dialUpstreams() {
-	wanted := f.core.Addresses()
 	for address, l := range f.links {
-		if !slices.Contains(wanted, address) {
+		if f.core.Tenure(address) != l.tenure {
 			l.stop()
 			delete(f.links, address)
 		}
 	}
-	for _, address := range wanted {
+	for _, address := range f.core.Addresses() {
 		if f.links[address] == nil && f.running != nil {
 			ctx, stop := context.WithCancel(f.running)
 			l := &link{
-				f: f, address: address, life: ctx, stop: stop, outbox: make(chan outgoing, outboxSize), endPickup: func() {},
+				f: f, address: address, tenure: f.core.Tenure(address), life: ctx, stop: stop,
+				outbox: make(chan outgoing, outboxSize), endPickup: func() {},
 			}
 			f.links[address] = l
 			f.tasks.Go(func() { l.run(ctx) })
@@ -78,6 +79,15 @@ func (f *Follower) dialUpstreams() {
 			l.followReferral()
 		}
 	}
+}
+
+// tell drops the event if another link has taken this one's place.
+func (l *link) tell(event func(now time.Duration)) {
+	l.f.tell(func(now time.Duration) {
+		if l.f.links[l.address] == l {
+			event(now)
+		}
+	})
 }
 
 func (l *link) enqueue(m protocol.Up) {
@@ -155,7 +165,7 @@ func (l *link) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		l.f.tell(func(now time.Duration) { l.f.core.Disconnected(now, l.address, l.problem(err)) })
+		l.tell(func(now time.Duration) { l.f.core.Disconnected(now, l.address, l.problem(err)) })
 		if service.Knocks && isUnanswered(err) {
 			wait = knockPause
 		} else if time.Since(began) > time.Second {
@@ -296,7 +306,7 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		defer hangUp()
 		l.send(ctx, conn)
 	})
-	l.f.tell(func(now time.Duration) {
+	l.tell(func(now time.Duration) {
 		// The upstream may have another history now, and must not be judged by what it sent before.
 		clear(l.f.early[:])
 		l.conn, l.satchel = conn, &satchel{}

@@ -31,6 +31,8 @@ const (
 // upstream is what a follower knows of one link.
 type upstream struct {
 	address, name string
+	// tenure is zero until Tenure is asked.
+	tenure uint64
 	// failure is why the link was last down, and downAt when it last worked.
 	failure status.Problem
 	downAt  time.Duration

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/replication/follower"
 )
 
 func TestARecordMayTakeLongerThanASilentLinkIsBorne(t *testing.T) {
@@ -108,5 +109,22 @@ func TestAPausedFollowerHoldsUpNoOtherThatLoadsThroughItsRelay(t *testing.T) {
 		paused.pause()
 		other.resume()
 		w.await("the other is whole", 10*time.Second, other.isCurrent)
+	})
+}
+
+// The relay drops the others, and in the same step dials them again as standbys.
+func TestARelayStillHearsTheVotersThatItNoLongerLists(t *testing.T) {
+	withRealVoters(t, 3, func(g *realGroup, _ []*realVoter) {
+		w, n := g.w, g.w.nodes[0]
+		w.Discover = true
+		n.crash(false)
+		n.start()
+		w.runFor(10 * time.Second)
+		n.process.follower.Reconfigure(follower.Settings{Upstreams: n.Upstreams[:1], MaxStaleness: w.MaxStaleness, Discover: true})
+		w.runFor(10 * time.Second)
+		g.voters[0].crash(false)
+		w.runFor(10 * time.Second)
+		g.confirm(g.voters[1].process.create())
+		w.awaitCurrent(n)
 	})
 }
