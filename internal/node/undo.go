@@ -65,12 +65,30 @@ func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, f
 		return undo.Plan{}, errors.Join(failure, err)
 	}
 	for _, m := range archives {
-		archive := i.reach(m)
-		plan, err := undo.RunWith(ctx, i.group, archive, httpapi.RightsOf(ctx).Author, request)
+		var plan undo.Plan
+		oldest, err := fromPresentStart(m.Archive.Unbroken, func(oldest reflog.Position) (err error) {
+			plan, err = undo.RunWith(ctx, i.group, i.exchange.Load().Archive(m.Peer, oldest), httpapi.RightsOf(ctx).Author, request)
+			return err
+		})
 		if !isTooOld(err) && !errors.Is(err, undo.ErrArchive) {
 			return plan, err
 		}
-		failure = fmt.Errorf("%w\n%s, whose log is unbroken after position %d: %w", failure, m.Name, archive.Oldest(), err)
+		failure = fmt.Errorf("%w\n%s, whose log is unbroken after position %d: %w", failure, m.Name, oldest, err)
 	}
 	return undo.Plan{}, failure
+}
+
+// fromPresentStart reads an archive's log from where its last report has it begin. If it has pruned more since, its refusal
+// says how much, and the reading begins again there.
+func fromPresentStart(oldest reflog.Position, read func(oldest reflog.Position) error) (_ reflog.Position, err error) {
+	const mostTries = 16
+	for range mostTries {
+		err = read(oldest)
+		pruned, isPruned := errors.AsType[*reflog.PrunedError](err)
+		if !isPruned || pruned.After < oldest || pruned.Oldest <= oldest {
+			break
+		}
+		oldest = pruned.Oldest
+	}
+	return oldest, err
 }
