@@ -71,6 +71,12 @@ func (h *history) backfill(ctx context.Context) {
 		if !s.current || oldest == tried && !hasNewSource && time.Now().Before(notBefore) {
 			continue
 		}
+		if h.goesWithoutHistory(s, sources) {
+			h.historyEnd.Store(uint64(oldest))
+			h.seat.troubles.set(troubleHistory, status.Disk, fmt.Errorf("the disk of %s is too small for the log before position %d, "+
+				"which only the other primaries have. A follower that needs that from this one is resynced", h.name, oldest))
+			continue
+		}
 		if hasNewSource { // it may have the log, so followers must not give up while that is being copied
 			h.historyEnd.Store(0)
 		}
@@ -94,6 +100,13 @@ func (h *history) backfill(ctx context.Context) {
 		}
 		notBefore = time.Now().Add(wait)
 	}
+}
+
+// goesWithoutHistory is true of a voter that the copy would only fill again. Its followers may be what holds the floor, and
+// they go on only once it does. A learner waits, so that no member with the log leaves for it.
+func (h *history) goesWithoutHistory(s standing, sources []string) bool {
+	mayFit := func(name string) bool { return !h.rooms.HasNoRoomForHistoryOf(name) }
+	return slices.Contains(s.Voters(), h.name) && len(sources) > 0 && !slices.ContainsFunc(sources, mayFit)
 }
 
 // backfillFrom returns nil once it has all that the voters can give.

@@ -40,6 +40,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		v := g.rooms.Observe(room.Facts{
 			Status: s.Status, Current: s.current, Whole: !g.history.lacksHistory() && damage == nil,
 			Head: g.store.Head().Position, Durable: g.store.Durable().Position, Floor: g.seat.roster().Rules.Floor,
+			Dropped: g.store.LastDropped(), Upgrading: g.hearing.seesUpgrade(),
 			Disk: g.store.Room(), Charged: charged, RaftLogBytes: g.raftLog.log.Bytes(), CannotWrite: stats.Failure != nil,
 			Displaced: displaced, Remembers: g.milestones.remembers.Load(), Copied: g.milestones.isCopy,
 			Damaged: damage != nil && !displaced && g.seat.refusal() == nil,

@@ -192,6 +192,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 		OwnDelay: g.ownDelay.Delay, Date: g.date, Halted: g.seat.halted.Load() != nil, Note: opts.Milestones.RecallNote(), KeepNote: opts.Milestones.KeepNote,
 	}, host{g})
 	g.routing.reroute()
+	server.OnOlder = g.hearing.noteOlder
 	server.Handle(detourService, g.links.serveDetour)
 	server.Handle(linkService, g.links.serve)
 	server.Handle(supplyService, g.supply.serveSupply)

@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/primary/room"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
@@ -19,6 +20,8 @@ import (
 // Such a rollback needs a reboot, or else a voter's memory shows it. So if most of the voters have no memory, the time
 // does not suffice. The group then waits for most of its witnesses, or for an admin's word. If the voters' files are
 // copies too, a rollback is likely, and it waits for every follower. If it knows none, the copy may be older than the first.
+//
+// An upgrade across versions is the exception. The followers cannot report until their own turn, which comes after the voters'.
 
 // hearingPatience is enough for a follower to dial again, and then for its next report.
 const hearingPatience = 2 * protocol.ReportInterval
@@ -40,7 +43,18 @@ type hearing struct {
 	opened time.Time
 	// vouched is the admin's word.
 	vouched atomic.Bool
+	// metOlder says that a member of the roster has called with an earlier protocol.
+	metOlder atomic.Bool
 }
+
+func (h *hearing) noteOlder(caller peer.Identity) {
+	if _, isMember := h.seat.roster().Member(caller.Name); isMember {
+		h.metOlder.Store(true)
+	}
+}
+
+// seesUpgrade is false for a disk that was last in use when it was cut off, as a snapshot of a running machine is.
+func (h *hearing) seesUpgrade() bool { return h.metOlder.Load() && h.store.WasClosed() }
 
 // hearFollowers closes the seat's heard.
 func (h *hearing) hearFollowers(ctx context.Context) {
@@ -102,6 +116,9 @@ func (h *hearing) awaitsFollowers(timeIsUp bool) bool {
 		return false
 	case timeIsUp && h.hasStandingWord() && h.rooms.HalfAreOriginal(h.seat.standing().Voters()):
 		h.opts.Logger.Warn("going on without some followers' reports, since trust_disks is set", "missing", missing)
+		return false
+	case timeIsUp && h.rooms.AnyIsUpgrading(h.seat.standing().Voters()) && h.rooms.HalfAreOriginal(h.seat.standing().Voters()):
+		h.opts.Logger.Warn("going on without some followers' reports, since the cluster is being upgraded", "missing", missing)
 		return false
 	case timeIsUp || h.seat.waiting.Load() != nil:
 		h.seat.waiting.Store(new(whyWaiting(missing, h.opts.Self.HTTP)))

@@ -63,7 +63,7 @@ func (a *applier) hasRoomFor(e consensus.Committed) bool {
 
 // skipWhatDoesNotFit takes a snapshot from a voter whose data would fit, since the rest of a backlog may have been deleted.
 func (a *applier) skipWhatDoesNotFit(ctx context.Context) bool {
-	isTooBig := func(name string) bool { return !a.rooms.WouldFit(name) }
+	isTooBig := func(name string) bool { return !a.rooms.Applying.IsDue(name, a.store.Head().Position) }
 	return a.skipTo(ctx, slices.DeleteFunc(a.seat.standing().inDirectReach(), isTooBig))
 }
 

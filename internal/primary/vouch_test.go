@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
@@ -169,4 +170,42 @@ func TestNoDiskIsTrustedThatAFollowerContradicts(t *testing.T) {
 			require.Equal(t, status.Stopped, n.Status().State)
 		}
 	})
+}
+
+func TestVotersThatWereStoppedForAnUpgradeDoNotWaitForFollowersThatTheyRefuse(t *testing.T) {
+	for name, c := range map[string]struct {
+		caller         string
+		closed, serves bool
+	}{
+		"an upgrade": {"replica-1", true, true}, "a stranger calls": {"replica-2", true, false},
+		"they were cut off": {"replica-1", false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 3, nil)
+				main := r.withAbsentFollower()
+				for _, n := range r.nodes {
+					require.NoError(t, n.store.Sync(t.Context()))
+				}
+				r.nodes[0].edit(main, 1)
+				r.agree(main)
+				for _, n := range r.nodes {
+					require.NoError(t, n.store.Sync(t.Context()))
+				}
+				r.cutPower(r.nodes...)
+				for _, n := range r.nodes {
+					if c.closed {
+						require.NoError(t, n.openStore().Close())
+					}
+					n.start()
+				}
+				r.nodes[2].hearing.noteOlder(peer.Identity{Name: c.caller})
+				time.Sleep(time.Minute)
+				for _, n := range r.nodes {
+					require.Equal(t, c.serves, n.serves())
+				}
+			})
+		})
+	}
 }

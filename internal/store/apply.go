@@ -168,6 +168,9 @@ func (s *Store) enqueue(now *state, p *step) {
 	next := *now
 	if p.Entry != nil {
 		next.refs = now.refs.Fork()
+		if countOrphans(p.Entry.Changes) > 0 {
+			s.lastDropped.Store(uint64(p.Entry.Position))
+		}
 	}
 	next.add(p)
 	s.publish(&next)

@@ -80,7 +80,9 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
+	s.wasClosed = now.head.Position == saved.checkpointed && now.flushed.Len() == 0
 	s.gaps.lastLacking = now.head.Position
+	s.lastDropped.Store(uint64(now.head.Position))
 	if err := s.loadKeeps(); err != nil || s.opts.ReadOnly {
 		return err
 	}

@@ -146,7 +146,9 @@ type Store struct {
 	state   atomic.Pointer[state]
 	changed parallel.Signal
 	// damage is the first damage that was found and cannot be repaired.
-	damage atomic.Pointer[error]
+	damage      atomic.Pointer[error]
+	lastDropped atomic.Uint64
+	wasClosed   bool
 	// displaced is the failure of the latest CheckFiles, or nil.
 	displaced atomic.Pointer[error]
 }
@@ -156,6 +158,12 @@ func (s *Store) Head() reflog.Head { return s.state.Load().head }
 
 // Disk knows whether the node's disk hangs. Whoever else writes to the data directory may show it those writes too.
 func (s *Store) Disk() *disk.Watch { return s.dir.Watch() }
+
+// WasClosed reports whether Open had no entry or chunk to replay. That is so after a Close, and seldom otherwise.
+func (s *Store) WasClosed() bool { return s.wasClosed }
+
+// LastDropped is a position after which no entry has deleted or forced a ref.
+func (s *Store) LastDropped() reflog.Position { return reflog.Position(s.lastDropped.Load()) }
 
 // Cluster is the one to which the directory belongs.
 func (s *Store) Cluster() string { return s.state.Load().saved.Cluster }

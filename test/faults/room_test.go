@@ -275,3 +275,15 @@ func TestDamagedDataMakesWayForACopyThatDoesNotFitBesideIt(t *testing.T) {
 	r.awaitRecovered(loaded, small)
 	require.NoError(t, data.scan(r.ctx, r.sql(small, "")))
 }
+
+// The relay holds the floor, so the other voters keep what was deleted until the small one has gone on without it.
+func TestAFullVoterAndItsOnlyFollowerRecoverOnceTheImportIsDeleted(t *testing.T) {
+	settings := config.Overrides{"discover": "false", "hold": "1h"}.Over(fastPruning)
+	r := open(t, shape(settings, voters(threeVoters...), relay("r1", "p1")))
+	small := r.Node("p1")
+	r.shrinkDisk(small, 60)
+	a, big := r.atlas(r.Node("p3")), places{"big", 1, 600_000}
+	a.load(big)
+	r.awaitFinding(small, status.Disk, small.Name)
+	r.awaitRecovered(a.drop(big), small, r.Node("r1"))
+}

@@ -3,8 +3,12 @@ package room
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // The source's size includes its garbage, so a copy may fit long before that would.
@@ -19,4 +23,30 @@ func TestARestEndsOnceTheDiskHasGainedMuchRoom(t *testing.T) {
 
 	r.Note("small", Report{Used: 200, Spare: 400, Capacity: 600})
 	require.NoError(t, r.Copying.Run("leader", func() error { return nil }))
+}
+
+// The source may keep what was deleted for days, because a follower of the small voter holds the floor.
+func TestADeleteMakesASnapshotWorthOneMoreTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, tries := NewWatch("small"), 0
+		passWith := func(dropped reflog.Position) {
+			time.Sleep(time.Second)
+			r.Note("leader", Report{Used: 900, Dropped: dropped})
+			r.Note("small", Report{Used: 200, Capacity: 200})
+			if r.Copying.IsDue("leader", 10) {
+				_ = r.Copying.Run("leader", func() error { tries++; return syscall.ENOSPC })
+			}
+		}
+		passWith(10)
+		require.Zero(t, tries)
+		for range 600 {
+			passWith(11)
+		}
+		require.Equal(t, 1, tries)
+		for dropped := range reflog.Position(600) {
+			passWith(12 + dropped)
+		}
+		require.Greater(t, tries, 1)
+		require.Less(t, tries, 15, "a stream of deletes has it download without pause")
+	})
 }

@@ -46,6 +46,10 @@ type Report struct {
 	Saved consensus.LogEnd
 	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
 	Floor reflog.Position
+	// Dropped is the store's LastDropped. Used does not fall while the log keeps what was dropped, but a snapshot skips that.
+	Dropped reflog.Position `cbor:",omitempty"`
+	// Upgrading says that the voter was stopped in order, and has since refused a follower for its older protocol. See hearing.
+	Upgrading bool `cbor:",omitempty"`
 	// Remembers says that the voter would know if the disk had gone back. See hearing.
 	Remembers bool
 	// Copied says that it does not, and that its files have been copied since it last ran.
@@ -188,6 +192,21 @@ func (r *Ledger) WouldFit(other string) bool {
 	own, _ := r.Of(r.Self)
 	theirs, known := r.Of(other)
 	return known && theirs.Used < own.Used+own.Spare
+}
+
+// HasNoRoomForHistoryOf reports whether this voter's disk is known to be too small for all that another keeps.
+func (r *Ledger) HasNoRoomForHistoryOf(other string) bool {
+	own, _ := r.Of(r.Self)
+	theirs, known := r.Of(other)
+	return known && theirs.outlasts(own) && !r.WouldFit(other)
+}
+
+// AnyIsUpgrading goes by Report.Upgrading.
+func (r *Ledger) AnyIsUpgrading(voters []string) bool {
+	return slices.ContainsFunc(voters, func(name string) bool {
+		found, known := r.Of(name)
+		return known && found.Upgrading
+	})
 }
 
 // Changed returns a channel that the next report closes.

@@ -21,8 +21,8 @@ type Facts struct {
 	// Current says that it has caught up lately, and Whole that its store has all the log that it should, undamaged.
 	Current, Whole bool
 	// Head is read after the status, so it has all that the status calls applied.
-	Head, Durable, Floor reflog.Position
-	Disk                 store.Room
+	Head, Durable, Floor, Dropped reflog.Position
+	Disk                          store.Room
 	// Charged is that of the allowance, before the disk was measured.
 	Charged, RaftLogBytes int64
 	// Damaged says that the store has damage which no repair has mended, and that the voter may copy afresh.
@@ -30,8 +30,8 @@ type Facts struct {
 	// CannotWrite may be set with blocks to spare, if the disk is out of inodes or over a quota.
 	CannotWrite bool
 	// Displaced says that files were moved or deleted under the voter.
-	Displaced         bool
-	Remembers, Copied bool
+	Displaced                    bool
+	Remembers, Copied, Upgrading bool
 }
 
 // Verdict is what the voter is to do.
@@ -114,7 +114,7 @@ func (w *Watch) Observe(f Facts) Verdict {
 		v.Problem, handsOver = nil, w.haveMajority(voters, w.Self, takesEntries)
 	}
 	v.SitOut = w.satOut > 0 || w.withdrawn > 0 || handsOver || w.Applying.resting(false) != nil
-	v.TakeSnapshot = w.satOut%copyRounds == copyRounds-1 && w.isSnapshotDue(f.Leader)
+	v.TakeSnapshot = w.satOut%copyRounds == copyRounds-1 && w.Copying.IsDue(f.Leader, f.Head)
 	return v
 }
 
@@ -124,7 +124,7 @@ func (w *Watch) report(f Facts) Report {
 	margin := marginOf(f.Disk)
 	own := Report{
 		Spare: f.Disk.Spare - margin, Used: f.Disk.Used, Capacity: f.Disk.Capacity + f.RaftLogBytes - margin, Margin: margin,
-		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor,
+		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor, Dropped: f.Dropped, Upgrading: f.Upgrading,
 		Remembers: f.Remembers, Copied: f.Copied && !f.Remembers, Damaged: f.Damaged,
 	}
 	if f.Damaged && f.Current && !f.Blank {
@@ -153,8 +153,4 @@ func (w *Watch) problem(own Report, voters []string) error {
 		return fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches", w.Self)
 	}
 	return nil
-}
-
-func (w *Watch) isSnapshotDue(leader string) bool {
-	return w.WouldFit(leader) && w.Copying.resting(true) == nil
 }

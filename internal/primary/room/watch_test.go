@@ -27,11 +27,11 @@ func TestAVoterThatSitsOutTriesASnapshotAsSoonAsItWouldFit(t *testing.T) {
 	r.Note("small", Report{Used: 50, Spare: 10})
 	r.Note("leader", Report{Used: 90})
 	require.ErrorIs(t, r.Copying.Run("leader", func() error { return syscall.ENOSPC }), syscall.ENOSPC)
-	require.False(t, r.isSnapshotDue("leader"))
+	require.False(t, r.Copying.IsDue("leader", 0))
 
 	r.Note("small", Report{Used: 50, Spare: 10})
 	r.Note("leader", Report{Used: 20})
-	require.True(t, r.isSnapshotDue("leader"))
+	require.True(t, r.Copying.IsDue("leader", 0))
 }
 
 func TestAVoterGivesUpItsDataOnlyIfAllOthersHaveSavedIt(t *testing.T) {

@@ -17,6 +17,13 @@ const upgradeAdvice = "upgrade the older node, by the steps in the changelog"
 // Offer is what a caller asks for in TLS's handshake, by ALPN. Its form must outlast every Version.
 func (s Service) Offer() string { return fmt.Sprintf("relaychain/%d/%s", Version, s.Name) }
 
+// isOlder reports whether an offer is of an earlier version.
+func isOlder(offer string) bool {
+	var version int
+	_, err := fmt.Sscanf(offer, "relaychain/%d/", &version)
+	return err == nil && version < Version
+}
+
 // refusalOf says why a server has no handler for a caller's offer.
 func refusalOf(offer, server, caller string) error {
 	if name, sameVersion := strings.CutPrefix(offer, Service{}.Offer()); sameVersion {
