@@ -114,7 +114,7 @@ type erasure struct {
 	ample, loan int64
 	// rebased has the packs with a record that loses its base. That record tells of the base, so it must go too.
 	rebased map[uint32]bool
-	// left has the packs that keep garbage for want of room.
+	// left has the packs that keep garbage for want of room, or beside a lost chunk.
 	left map[uint32]bool
 }
 

@@ -121,6 +121,28 @@ func TestAnErasureNeedsNoRoomForASecondCopy(t *testing.T) {
 	f.requireSound()
 }
 
+func TestALostLeafKeepsOnlyItsOwnPackFromErasure(t *testing.T) {
+	limits := roomyLimits()
+	limits.packBytes = 32 << 10
+	f := newFixture(t, testOptions(vfs.NewMem()), limits)
+	var leaves []chunk.Addr
+	for i := range 8 {
+		tree := f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 2000})
+		f.push(fmt.Sprint(i), tree)
+		f.push("draft", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 1, LeafSize: 100}))
+		require.NoError(t, f.Sync(t.Context()))
+		leaves = append(leaves, tree.Chunks[0].Addr)
+	}
+	f.drop("draft")
+	lost := f.entry(leaves[0])
+	f.flipInRecord(t, lost.Pack, lost.Offset+100)
+	f.reopen()
+	require.Equal(t, 1, f.erase(f.Head().Position).FilesWithoutRoom)
+	for _, p := range f.state.Load().saved.Packs {
+		require.Equal(t, p.File.ID == lost.Pack, p.garbage() > 0)
+	}
+}
+
 // sizedDisk is the real one, as if it had only so many bytes. It counts a file with several names once.
 type sizedDisk struct {
 	disk.FS

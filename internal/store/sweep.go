@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -196,7 +197,10 @@ func (sv *survivors) move(ctx context.Context, entry index.Entry) (pack.Location
 	record, err := view.readEntry(entry, sv.pass.data[:])
 	if dead := sv.pass.deadBases(record); err != nil || len(dead) > 0 {
 		whole, err := view.GetPacked(ctx, entry.Addr)
-		if err != nil {
+		if erasure := sv.pass.erasure; erasure != nil && len(dead) == 0 && errors.Is(err, ErrCorrupt) {
+			erasure.left[entry.Pack] = true // so that one lost chunk keeps only its own pack
+			return entry.Location, nil
+		} else if err != nil {
 			return pack.Location{}, err
 		} else if record.IsDelta() {
 			return sv.put(entry.Addr, sv.rebase(entry, dead[0], whole))

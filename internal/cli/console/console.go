@@ -65,7 +65,7 @@ func Collected(w io.Writer, c store.Collected) {
 	fmt.Fprintf(w, "%s %d entries up to position %d, and %d of the %d chunks examined: %s. The pass took %s.\n",
 		verb, c.EntriesPruned, c.Floor, c.ChunksRemoved, c.ChunksExamined, size(c.BytesFreed), brief(c.Duration))
 	if c.FilesWithoutRoom > 0 {
-		fmt.Fprintf(w, "Deleted data stays in %d files, since the disk has no room to write them again.\n", c.FilesWithoutRoom)
+		fmt.Fprintf(w, "Deleted data stays in %d files, since the disk has no room to write them again, or they are damaged.\n", c.FilesWithoutRoom)
 	}
 	if c.FilesInUse > 0 {
 		fmt.Fprintf(w, "Deleted data may be in %d files that go when the transactions and transfers under way end.\n", c.FilesInUse)

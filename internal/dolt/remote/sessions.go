@@ -58,6 +58,9 @@ func (ss *sessions) begin(from connection, r root, view repo.View) {
 	defer ss.mu.Unlock()
 	s := ss.byRoot[r.addr]
 	if s != nil {
+		if s.users == 1 && s.listing == nil { // or a client that polls would keep the first view's files for good
+			s.view, view = view, s.view
+		}
 		view.Release()
 	} else {
 		ss.makeRoom()
