@@ -150,6 +150,8 @@ func newInformationTable(ctx *sql.Context, name string) (sql.Table, bool, error)
 		listing.Reader = withBrokenViews(listing.Reader)
 	} else if ok && listing.Name() == information_schema.ReferentialConstraintsTableName {
 		listing.Reader = withParentKeys(listing.Reader)
+	} else if ok && listing.Name() == information_schema.TablesTableName {
+		listing.Reader = withOwnRowLengths(listing.Reader, listing.TableSchema)
 	} else if strings.EqualFold(name, information_schema.StatisticsTableName) {
 		t = show.NewStatistics()
 	} else if strings.EqualFold(name, information_schema.RoutinesTableName) {

@@ -23,7 +23,10 @@ const (
 
 var diagnosticVariables = []string{varWarningCount, varErrorCount, varLastInsertID, varIdentity}
 
-const levelError = "Error"
+const (
+	levelError       = "Error"
+	erDuplicateIndex = 1831
+)
 
 func declareDiagnostics() {
 	for _, name := range diagnosticVariables {

@@ -104,6 +104,7 @@ func (s *Session) Warn(warning *sql.Warning) {
 	}
 	switch {
 	case !s.settings.notes && warning.Level == "Note":
+	case warning.Code == erDuplicateIndex: // which go-mysql-server says of any two indexes with as many columns
 	case s.WarningCount() < maxWarnings:
 		s.BaseSession.Warn(warning)
 	default:

@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
@@ -186,7 +187,7 @@ func jsonScalar(ctx *sql.Context, o scalar.Operand) (jsondoc.Value, error) {
 		if !types.IsBinaryType(o.Typ) {
 			return string(v), nil
 		}
-		return "base64:type15:" + base64.StdEncoding.EncodeToString(v), nil
+		return "base64:type" + tagOfBytes(o.Typ) + ":" + base64.StdEncoding.EncodeToString(v), nil
 	case time.Time:
 		if types.IsDateType(o.Typ) {
 			return o.Text(ctx), nil
@@ -577,4 +578,19 @@ func likePattern(like, escape string) (*regexp.Regexp, error) {
 		escaped = false
 	}
 	return regexp.Compile("(?s)^" + pattern.String() + "$")
+}
+
+// tagOfBytes is the number that MySQL's protocol has for a binary type.
+func tagOfBytes(typ sql.Type) string {
+	switch {
+	case typ.Type() == sqltypes.Binary:
+		return "254"
+	case typ.Equals(types.TinyBlob):
+		return "249"
+	case typ.Equals(types.MediumBlob):
+		return "250"
+	case typ.Equals(types.Blob):
+		return "252"
+	}
+	return "15"
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -175,7 +176,10 @@ func (d Destination) fitMember(ctx *sql.Context, value any, from sql.Type) (_ an
 	if err != nil {
 		return nil, err
 	}
-	if stored, err := d.converted(ctx, value); err == nil {
+	text, _ := value.(string)
+	hasGap := types.IsSet(d.Type) && strings.Contains(text, ",") && slices.Contains(strings.Split(text, ","), "") && // which the engine skips
+		!coerce.HasMembers(ctx, d.Type, text)
+	if stored, err := d.converted(ctx, value); err == nil && !hasGap {
 		return stored, nil
 	}
 	err = types.ErrDataTruncatedForColumnAtRow.New(d.Name, d.Row)

@@ -53,7 +53,7 @@ func boundDocuments(ctx *sql.Context, e sql.Expression) (sql.Expression, transfo
 		return exact, transform.NewTree, err
 	case isBetween && !(types.IsNull(ctx, between.Lower) && types.IsNull(ctx, between.Upper)):
 		return refused(ctx, e, "BETWEEN would compare the text of a JSON value, with its quotes; take that with ->> or JSON_UNQUOTE, or say >= and <=")
-	case slices.ContainsFunc(operands, func(operand sql.Expression) bool { return isComputedBytes(ctx, operand) }):
+	case has(func(typ sql.Type) bool { return types.IsText(typ) && coerce.IsBinary(typ) }):
 		return refused(ctx, e, "a JSON value cannot be compared with bytes; CONVERT them to a text first")
 	}
 	return e, transform.SameTree, nil

@@ -65,10 +65,9 @@ func (b Box) Contains(other Box) bool { return b.Covers(other) && b.interiorsMee
 // Touches reports whether the boxes meet only at the boundary of one of them.
 func (b Box) Touches(other Box) bool { return b.Intersects(other) && !b.interiorsMeet(other) }
 
-// Overlaps reports whether the interiors meet and neither box covers the other. Two flat boxes must also be in line.
+// Overlaps reports whether the interiors meet and neither box covers the other.
 func (b Box) Overlaps(other Box) bool {
-	across := b.West == b.East && other.South == other.North || b.South == b.North && other.West == other.East
-	return !across && b.interiorsMeet(other) && !b.Covers(other) && !other.Covers(b)
+	return b.interiorsMeet(other) && !b.Covers(other) && !other.Covers(b)
 }
 
 func (b Box) interiorsMeet(other Box) bool { return b.onBothAxes(interval.interiorsMeet, other) }
