@@ -13,8 +13,8 @@ AT_ONCE ?= $(shell echo $$(($$(nproc) / 8 + 1)))
 packages = $(shell go list $(TAGS) $(1))
 BUSY     = $(call packages,$(addprefix ./internal/,primary/consensus sql/compat sql/enginetest sql/table sql/table/merge sql/table/write))
 CLUSTERS = $(call packages,./test/faults)
-# The consensus has no goroutines, so it can have no data race. The only test of base/memory is not built for the detector.
-CORE     = $(filter-out $(BUSY) %/internal/base/memory,$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
+# The consensus has no goroutines, so it can have no data race.
+CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
 .PHONY: build test test-simulated test-timed test-busy test-thresholds test-faults test-clocks race race-timed race-simulated planted soak demo release clean
