@@ -36,7 +36,7 @@ func (m *mergeModel) reword() {
 	if old.parent == nil || m.conn.Ask("SELECT hashof('HEAD~')") != old.parent.hash {
 		return
 	}
-	m.run("CALL dolt_commit('--amend', " + m.misleadingFlag() + ")")
+	m.run(fmt.Sprintf("CALL dolt_commit('--amend', '--author', 'Ann %d <ann@example.com>', %s)", len(m.story), m.misleadingFlag()))
 	delete(m.commits, old.hash)
 	old.hash = m.conn.Ask("SELECT hashof('HEAD')")
 	m.commits[old.hash] = old

@@ -52,18 +52,18 @@ func (m merging) partingOf(ctx context.Context, base, side *commit.Commit) (part
 	if common != nil && (common.Addr == base.Addr || common.Addr == side.Addr) {
 		return p, nil
 	}
-	toBase, err := m.findSource(ctx, base, side)
+	toBase, err := m.findSource(ctx, base, side, common)
 	if err != nil {
 		return p, err
 	}
-	toSide, err := m.findSource(ctx, side, base)
+	toSide, err := m.findSource(ctx, side, base, common)
 	if err != nil {
 		return p, err
 	}
 	switch {
-	case toBase.leadsAcross() && (!toSide.leadsAcross() || toBase.found <= toSide.found):
+	case toBase.source != nil && (toSide.source == nil || toBase.found <= toSide.found):
 		p.underBase, p.underSide = toBase.publications[toBase.found], toBase.source
-	case toSide.leadsAcross():
+	case toSide.source != nil:
 		p.underBase, p.underSide = toSide.source, toSide.publications[toSide.found]
 	case common == nil:
 		return p, nil
@@ -79,18 +79,15 @@ type sourcing struct {
 	// source is the landmark under the other commit from which the publication at found was made, or nil. No later one has any.
 	source *commit.Commit
 	found  int
-	// isShared says that both commits reach the source.
-	isShared bool
 }
-
-func (s sourcing) leadsAcross() bool { return s.source != nil && !s.isShared }
 
 // mayRetell takes the commit with which the way begins.
 func (s sourcing) mayRetell(start *commit.Commit) bool {
-	return len(s.publications) > 0 && s.publications[0].Addr != start.Addr && (!s.isShared || s.found > 0)
+	return len(s.publications) > 0 && s.publications[0].Addr != start.Addr
 }
 
-func (m merging) findSource(ctx context.Context, head, other *commit.Commit) (s sourcing, _ error) {
+// findSource gives no source if head has merged their common ancestor since that publication. common may be nil.
+func (m merging) findSource(ctx context.Context, head, other, common *commit.Commit) (s sourcing, _ error) {
 	latestWith := map[string]int{}
 	for c, err := range commit.Landmarks(ctx, m.source(), []*commit.Commit{head}, []*commit.Commit{other}) {
 		if err != nil {
@@ -118,10 +115,12 @@ func (m merging) findSource(ctx context.Context, head, other *commit.Commit) (s 
 			break
 		}
 	}
-	if s.source == nil {
+	if s.source == nil || common == nil {
 		return s, nil
 	}
-	var err error
-	s.isShared, err = commit.IsAncestor(ctx, m.source(), s.source, head)
+	isLater, err := commit.IsAncestor(ctx, m.source(), common, s.publications[s.found])
+	if !isLater {
+		s.source = nil
+	}
 	return s, err
 }
