@@ -27,8 +27,10 @@ type Counter struct {
 	Next uint64
 	// Era tells the counter from any earlier one of its name, whose reservations have lapsed. It is zero after a promotion.
 	Era uint64
-	// Seen is a position at which Next was also above the values of every branch.
-	Seen reflog.Position
+	// Seen is a position at which Next was also above the values of every branch. Only for the table whose
+	// AUTO_INCREMENT column has the tag SeenFor does that include the values under other names.
+	Seen    reflog.Position
+	SeenFor uint64 `cbor:",omitempty"`
 }
 
 // Reservation asks for Count consecutive values, none below AtLeast. Fewer are left near the end of a uint64.
@@ -36,8 +38,9 @@ type Reservation struct {
 	CounterName
 	AtLeast, Count uint64
 	// Seen is a position at which AtLeast, or else the counter of this Era, was above the values of every branch.
-	Seen reflog.Position
-	Era  uint64
+	Seen    reflog.Position
+	SeenFor uint64 `cbor:",omitempty"`
+	Era     uint64
 	// Aliases are the table's names on other branches. The values are reserved in their counters too.
 	Aliases []string `cbor:",omitempty"`
 }
@@ -80,8 +83,8 @@ func (l CounterList) Reserve(r Reservation, newEra uint64) (_ CounterList, first
 func (l CounterList) raised(r Reservation, first, newEra uint64) CounterList {
 	c := l.Counter(r.CounterName)
 	l = l.Without(c)
-	if r.Era == 0 || r.Era == c.Era {
-		c.Seen = max(c.Seen, r.Seen)
+	if (r.Era == 0 || r.Era == c.Era) && r.Seen > c.Seen {
+		c.Seen, c.SeenFor = r.Seen, r.SeenFor
 	}
 	if c.Era == 0 {
 		c.CounterName, c.Era = r.CounterName, newEra
@@ -95,12 +98,16 @@ func (l CounterList) raised(r Reservation, first, newEra uint64) CounterList {
 func (l CounterList) Lapsed() CounterList {
 	l = slices.Clone(l)
 	for i := range l {
-		l[i].Era, l[i].Seen = 0, 0
+		l[i].Era, l[i].Seen, l[i].SeenFor = 0, 0, 0
 	}
 	return l
 }
 
-// Without returns a copy that lacks c, if the list has exactly that.
+// Without returns a copy that lacks c, if the list has exactly that. Voters of an earlier release know no SeenFor, and must
+// come to the same result.
 func (l CounterList) Without(c Counter) CounterList {
-	return slices.DeleteFunc(slices.Clone(l), func(other Counter) bool { return other == c })
+	return slices.DeleteFunc(slices.Clone(l), func(other Counter) bool {
+		other.SeenFor = c.SeenFor
+		return other == c
+	})
 }

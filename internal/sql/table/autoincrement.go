@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -32,14 +33,18 @@ type Counters interface {
 	Peek(table string) uint64
 	// PassOn is above every value that any node has given, for a table that takes another name.
 	PassOn(ctx context.Context, table string) (uint64, error)
-	// Restart is told of a new table, which may count from 1 if no branch has one of its name.
-	Restart(ctx context.Context, table string) error
+	// Restart is told of a table that takes a name, and may count from 1 if no branch has one of that name. The tag is that of
+	// a new table's AUTO_INCREMENT column, or else zero.
+	Restart(ctx context.Context, table string, tag uint64) error
 }
 
 // Draw asks for Count values, none below AtLeast. Limit is the largest that the column holds.
 type Draw struct {
 	Table                 string
 	AtLeast, Count, Limit uint64
+	// Tag is that of the column. FormerNames are for Counters to fill in: others under which it has drawn.
+	Tag         uint64   `cbor:",omitempty"`
+	FormerNames []string `cbor:",omitempty"`
 }
 
 const erAutoIncrementFailed = 1467
@@ -116,6 +121,7 @@ func (t *Table) draw(ctx *sql.Context, table *Contents) error {
 	var renamed *Renamed
 	if table.Layout.AutoIncrement >= 0 {
 		renamed = &Renamed{base: t.Root.Base.Addr, own: t.Root.TablesOf(t.Root.Base), name: t.name, layout: table.Layout}
+		want.Tag = renamed.Tag()
 	}
 	first, err := t.Root.Store.Counters.Draw(ctx, want, renamed)
 	if err == nil {
@@ -176,18 +182,23 @@ func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Ren
 	return max(next, elsewhere), err
 }
 
-func (c Commit) nextNamed(ctx context.Context, tables tree.Tree, name string) (uint64, error) {
-	addr, err := tables.Addr(ctx, name)
-	if err == nil && addr.IsZero() {
-		for entry, err := range tables.All(ctx) {
-			if err != nil {
-				return 0, err
-			}
-			if stored := string(entry.Key); strings.EqualFold(stored, name) {
-				return c.nextNamed(ctx, tables, stored)
-			}
+// addrInAnyCase gives zero if there is no such table.
+func addrInAnyCase(ctx context.Context, tables tree.Tree, name string) (chunk.Addr, error) {
+	if addr, err := tables.Addr(ctx, name); err != nil || !addr.IsZero() {
+		return addr, err
+	}
+	for entry, err := range tables.All(ctx) {
+		if err != nil {
+			return chunk.Addr{}, err
+		} else if stored := string(entry.Key); strings.EqualFold(stored, name) {
+			return tables.Addr(ctx, stored)
 		}
 	}
+	return chunk.Addr{}, nil
+}
+
+func (c Commit) nextNamed(ctx context.Context, tables tree.Tree, name string) (uint64, error) {
+	addr, err := addrInAnyCase(ctx, tables, name)
 	if err != nil || addr.IsZero() {
 		return 0, err
 	}

@@ -69,7 +69,7 @@ func (r *Root) CreateTable(
 	if err := cmp.Or(CheckFormulaOrder(l), CheckAgainstQueries(ctx, nil, l)); err != nil {
 		return err
 	}
-	if err := r.Store.Counters.Restart(ctx, name); err != nil {
+	if err := r.Store.Counters.Restart(ctx, name, countedTag(l)); err != nil {
 		return err
 	}
 	return r.redefine(ctx, name, EmptyContents(l))
@@ -149,7 +149,7 @@ func (r *Root) RenameTable(ctx *sql.Context, oldName, newName string) error {
 			table.AutoIncrement = next
 		}
 	}
-	if err := r.Store.Counters.Restart(ctx, newName); err != nil {
+	if err := r.Store.Counters.Restart(ctx, newName, 0); err != nil {
 		r.Version = before
 		return err
 	}

@@ -19,7 +19,7 @@ type Counted struct {
 
 // MayBe is true of all tables that r could find under another name.
 func (r *Renamed) MayBe(other Counted) bool {
-	return r != nil && r.layout != nil && r.layout.Columns[r.layout.AutoIncrement].Tag == other.Tag
+	return r != nil && r.layout != nil && r.Tag() == other.Tag
 }
 
 // CountedTables reads the next AUTO_INCREMENT values in one commit after another.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -20,7 +21,7 @@ import (
 // any rename. It serves one draw.
 //
 // Tables that were created under one name have the same tag too. So where either side has both names, the columns must
-// all be the same, and where both sides do, the two are taken for different tables.
+// all be the same. Where both sides do, the two may have exchanged their names only if both differ.
 type Renamed struct {
 	// base is the root value that the draw began on, and own has its tables.
 	base   chunk.Addr
@@ -36,6 +37,27 @@ func (r *Renamed) Names() []string {
 		return nil
 	}
 	return slices.Sorted(maps.Keys(r.found))
+}
+
+// Tag is that of the table's AUTO_INCREMENT column, or zero if r looks for no names.
+func (r *Renamed) Tag() uint64 {
+	if r == nil || r.layout == nil {
+		return 0
+	}
+	return countedTag(r.layout)
+}
+
+func countedTag(l *layout.Layout) uint64 {
+	if l.AutoIncrement < 0 {
+		return 0
+	}
+	return l.Columns[l.AutoIncrement].Tag
+}
+
+// HasBeside reports whether the root value that the draw began on has a table of a name, in any letter case.
+func (r *Renamed) HasBeside(ctx context.Context, name string) (bool, error) {
+	addr, err := addrInAnyCase(ctx, r.own, name)
+	return !addr.IsZero(), err
 }
 
 // KnownAs gives a table the other names that another node has found for it. It looks for no more.
@@ -118,12 +140,16 @@ func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) 
 	if err != nil {
 		return 0, err
 	}
+	ownAddr, _, err := r.own.Get(ctx, []byte(r.name))
+	if err != nil {
+		return 0, err
+	}
 	for difference, err := range tree.Diff(ctx, r.own, other.Tables) {
 		if err != nil {
 			return 0, err
 		}
 		name := string(difference.Key())
-		if strings.EqualFold(name, r.name) || namesake != nil && difference.From.Key != nil {
+		if strings.EqualFold(name, r.name) || namesake != nil && difference.From.Key != nil && bytes.Equal(addr, ownAddr) {
 			continue
 		}
 		there, err := tagged(other.Tables, name, difference.To.Value)

@@ -110,7 +110,7 @@ func (c borrowedCounters) draw(ctx context.Context, want table.Draw, renamed *ta
 		// A second range at the same time would be wasted. But the first may be waiting behind a turn that this one holds.
 		reserved := s.reserved
 		if reserved == nil || parallel.IsClosed(reserved) || len(c.tx.turns) > 0 {
-			return c.borrow(ctx, s, want, ahead)
+			return c.borrow(ctx, s, want, renamed, ahead)
 		}
 		s.mu.Unlock()
 		if err := parallel.Await(ctx, reserved); err != nil {
@@ -127,13 +127,16 @@ func (c borrowedCounters) lockPastStored(ctx context.Context, want table.Draw, r
 		if err != nil {
 			return nil, err
 		}
-		if s.seen >= since { // or else it is yet to be read, or was emptied meanwhile
+		if s.seen[want.Tag] >= since { // or else it is yet to be read, or was emptied meanwhile
 			s.addAliases(renamed.Names())
 			s.skipTo(max(stored, want.AtLeast))
-			s.seen = max(s.seen, until)
+			if s.seen[want.Tag] == 0 { // the range is another table's, and a voter has yet to hear of this one
+				s.end = 0
+			}
+			s.see(want.Tag, until)
 			return s, nil
 		}
-		since = s.seen
+		since = s.seen[want.Tag]
 		s.mu.Unlock()
 		if stored, until, err = c.nextStored(ctx, want.Table, renamed, since, want.AtLeast); err != nil {
 			return nil, err
@@ -144,7 +147,7 @@ func (c borrowedCounters) lockPastStored(ctx context.Context, want table.Draw, r
 }
 
 // borrow unlocks s, draws at a voter, and keeps what is beyond the wanted values.
-func (c borrowedCounters) borrow(ctx context.Context, s *supply, want table.Draw, ahead bool) (uint64, error) {
+func (c borrowedCounters) borrow(ctx context.Context, s *supply, want table.Draw, renamed *table.Renamed, ahead bool) (_ uint64, err error) {
 	s.reserved = make(chan struct{})
 	defer close(s.reserved)
 	asked := drawRequest{Database: c.database, Draw: want, Aliases: s.aliasNames()}
@@ -155,6 +158,9 @@ func (c borrowedCounters) borrow(ctx context.Context, s *supply, want table.Draw
 	s.drawn = 0
 	s.mu.Unlock()
 
+	if asked.Draw, err = c.withFormerNames(ctx, asked.Draw, renamed); err != nil {
+		return 0, err
+	}
 	said, _, err := visitor{c.tx}.send(ctx, errand{Draw: &asked}, nil)
 	if err != nil {
 		return 0, err
@@ -234,8 +240,8 @@ func (c borrowedCounters) PassOn(ctx context.Context, name string) (uint64, erro
 	return max(*said.Drawn, c.Peek(name)), nil
 }
 
-func (c borrowedCounters) Restart(ctx context.Context, name string) error {
-	_, _, err := visitor{c.tx}.send(ctx, errand{Restart: &repo.CounterName{Database: c.database, Table: name}}, nil)
+func (c borrowedCounters) Restart(ctx context.Context, name string, tag uint64) error {
+	_, _, err := visitor{c.tx}.send(ctx, errand{Restart: &repo.CounterName{Database: c.database, Table: name}, Tag: tag}, nil)
 	c.tx.repo.supplies.forget(c.name(name))
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // The primary group loses a counter when it makes room for another, and all of them when a follower is promoted. So the
@@ -64,10 +65,10 @@ func (c counters) nextOf(ctx context.Context, table string) (uint64, error) {
 	return c.startOfLostCounter(ctx, table)
 }
 
-// raiseCeiling must succeed before any value from first up to end is given. limit is the largest that the column holds.
-func (c counters) raiseCeiling(ctx context.Context, table string, first, end, limit uint64) error {
+// raiseCeiling must succeed before any value from first up to end is given. The same entry records the table's name.
+func (c counters) raiseCeiling(ctx context.Context, of table.Draw, first, end uint64) error {
 	for {
-		settings, err := c.planCeiling(ctx, table, first, end, limit)
+		settings, err := c.planRaise(ctx, of, first, end)
 		if err != nil || settings == nil {
 			return err
 		}
@@ -78,12 +79,19 @@ func (c counters) raiseCeiling(ctx context.Context, table string, first, end, li
 	}
 }
 
-func (c counters) planCeiling(ctx context.Context, table string, first, end, limit uint64) ([]setting, error) {
+func (c counters) planRaise(ctx context.Context, of table.Draw, first, end uint64) ([]setting, error) {
 	view, err := c.tx.repo.node.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
+	settings, err := c.planCeiling(ctx, view, of.Table, valueRange{first, end}, of.Limit)
+	drawn, namesErr := c.readDrawnNames(ctx, view, of.Tag)
+	return append(settings, drawn.settingsWith(of.Table)...), errors.Join(err, namesErr)
+}
+
+func (c counters) planCeiling(ctx context.Context, view repo.View, table string, given valueRange, limit uint64) ([]setting, error) {
+	first, end := given.from, given.to
 	ceiling, old, err := c.readCeiling(ctx, view, table)
 	g, gapsErr := c.readGaps(ctx, view, table)
 	if err := errors.Join(err, gapsErr); err != nil {
@@ -91,7 +99,7 @@ func (c counters) planCeiling(ctx context.Context, table string, first, end, lim
 	}
 	if ceiling >= end {
 		// A later reservation that raised the ceiling first has taken these values for a gap.
-		if !g.remove(valueRange{first, end}) {
+		if !g.remove(given) {
 			return nil, nil
 		}
 		return append(g.settings(), setting{ceilingOf(table), old, old.Text}), nil

@@ -24,6 +24,7 @@ import (
 // into one table at once would so spoil each other's ranges again and again. They draw from the leader's instead.
 //
 // A counter belongs to a name. While a table has other names on other branches, its ranges are reserved in their counters too.
+// Those that it has had before are in the log: see drawnNames.
 
 const (
 	// maxAhead bounds the values that are reserved ahead, and so those that a restart leaves unused.
@@ -32,6 +33,8 @@ const (
 	aheadShare = 64
 	// maxSupplies bounds what a node remembers.
 	maxSupplies = 4096
+	// maxSeenTags bounds the tables of one name for which it remembers how far it has looked.
+	maxSeenTags = 16
 	// shortLog is the most entries of the log that are read without checking whether the branches are fewer.
 	shortLog = 64
 	// sharedFor is how long a node draws from the leader's supply after another node's rows have passed its own.
@@ -55,8 +58,9 @@ type supply struct {
 	skipped uint64
 	// drawn counts the values given since the last reservation.
 	drawn uint64
-	// seen is a position at which next was above the values of every branch.
-	seen reflog.Position
+	// seen has positions at which next was above the values of every branch. Tables of one name may have had different other
+	// names, so it is keyed as Counter.SeenFor is.
+	seen map[uint64]reflog.Position
 	// aliases are the other names under which the range is reserved. Each has its counter's era, or zero before that.
 	aliases map[string]uint64
 	// passed is when values from elsewhere were last found beyond next.
@@ -109,7 +113,14 @@ func (c counters) lock(table string) (*supply, repo.Counter) {
 	return s, counter
 }
 
-func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen, s.aliases = 0, 0, 0, 0, 0, nil }
+func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen, s.aliases = 0, 0, 0, 0, nil, nil }
+
+func (s *supply) see(tag uint64, at reflog.Position) {
+	if s.seen == nil || len(s.seen) > maxSeenTags {
+		s.seen = map[uint64]reflog.Position{}
+	}
+	s.seen[tag] = max(s.seen[tag], at)
+}
 
 // addAliases gives up a range that is not reserved under all of them.
 func (s *supply) addAliases(names []string) {
@@ -134,6 +145,10 @@ func (s *supply) aliasNames() []string {
 var errUsedUp = errors.New("the counter is used up")
 
 func (c counters) Draw(ctx context.Context, want table.Draw, renamed *table.Renamed) (uint64, error) {
+	want, err := c.withFormerNames(ctx, want, renamed)
+	if err != nil {
+		return 0, err
+	}
 	first, err := c.draw(ctx, want, renamed)
 	if errors.Is(err, errUsedUp) {
 		s, _ := c.lock(want.Table)
@@ -172,9 +187,10 @@ func (c counters) lockFor(want table.Draw) (*supply, repo.Counter) {
 
 func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Renamed) (uint64, error) {
 	s, counter := c.lockFor(want)
-	seen := s.seen
+	tag, aliases := renamed.Tag(), s.aliasNames()
+	seen := s.seen[tag]
 	// A new range starts above the counter, which may have been checked much more recently.
-	if s.end <= s.next && (seen == 0 || counter.Seen > seen+shortLog) {
+	if s.end <= s.next && (tag == 0 || tag == counter.SeenFor) && (seen == 0 || counter.Seen > seen+shortLog) {
 		seen = max(seen, counter.Seen)
 		s.next = max(s.next, counter.Next)
 	}
@@ -198,9 +214,17 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		}
 		stored = max(stored, start)
 	}
+	former, err := c.nextAfterFormerNames(ctx, want, append(aliases, renamed.Names()...))
+	if err != nil {
+		return 0, err
+	}
+	stored = max(stored, former)
 
 	s.mu.Lock()
 	s.addAliases(renamed.Names())
+	if tag != 0 && s.seen[tag] == 0 { // the range is another table's, and only a reservation records this one's name
+		s.end = 0
+	}
 	if isUsedUp(max(stored, s.next), want.Limit) || s.end <= s.next && isUsedUp(counter.Next, want.Limit) {
 		s.mu.Unlock()
 		return 0, errUsedUp
@@ -209,8 +233,9 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		s.passed = time.Now()
 	}
 	s.skipTo(max(stored, want.AtLeast))
-	s.seen, want.AtLeast = max(seen, s.seen, at), s.next
-	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen, Aliases: s.aliasNames()}
+	s.see(tag, max(seen, at))
+	want.AtLeast = s.next
+	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen[tag], SeenFor: tag, Aliases: s.aliasNames()}
 	shared := s.end <= s.next && time.Since(s.passed) < sharedFor
 	s.mu.Unlock()
 	if shared {
@@ -226,7 +251,8 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 type drawRequest struct {
 	Database string
 	table.Draw
-	Seen reflog.Position
+	Seen    reflog.Position
+	SeenFor uint64 `cbor:",omitempty"`
 	// Aliases are the names that the table had there besides its own.
 	Aliases []string `cbor:",omitempty"`
 }
@@ -238,7 +264,7 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 		if want.AtLeast > s.next {
 			s.skipTo(want.AtLeast)
 		}
-		s.seen = max(s.seen, want.Seen)
+		s.see(want.SeenFor, want.Seen)
 		s.addAliases(want.Aliases)
 		if first, enough := s.take(want.Count); enough {
 			s.mu.Unlock()
@@ -246,7 +272,7 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 		}
 		reserved := s.reserved
 		if reserved == nil || parallel.IsClosed(reserved) {
-			return c.reserve(ctx, s, want.Draw)
+			return c.reserve(ctx, s, want.Draw, want.SeenFor)
 		}
 		s.mu.Unlock()
 		if err := parallel.Await(ctx, reserved); err != nil {
@@ -256,12 +282,13 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 }
 
 // reserve unlocks s, and draws from a new range.
-func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint64, error) {
+func (c counters) reserve(ctx context.Context, s *supply, want table.Draw, seenFor uint64) (uint64, error) {
 	s.reserved = make(chan struct{})
 	defer close(s.reserved)
 	ahead := min(2*s.drawn, maxAhead, (max(want.Limit, s.next)-s.next)/aheadShare)
 	reservation := repo.Reservation{
-		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + ahead, Seen: s.seen,
+		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + ahead,
+		Seen: s.seen[seenFor], SeenFor: seenFor,
 	}
 	if reservation.Aliases = s.aliasNames(); reservation.Aliases != nil {
 		reservation.Seen = 0 // so that any other node looks at the branches that have them
@@ -284,13 +311,14 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 	}
 	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
 	ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table)
-	if ceiling < counter.Next || counter.Era != reservation.Era {
-		if err := c.raiseCeiling(ctx, want.Table, first, counter.Next, want.Limit); err != nil {
+	drawn, _ := c.readDrawnNames(ctx, c.tx.view, want.Tag)
+	if ceiling < counter.Next || counter.Era != reservation.Era || drawn.lacks(want.Table) {
+		if err := c.raiseCeiling(ctx, want, first, counter.Next); err != nil {
 			return 0, err
 		}
 	}
 	for _, alias := range reservation.Aliases {
-		if err := c.raiseCeiling(ctx, alias, first, counter.Next, want.Limit); err != nil {
+		if err := c.raiseCeiling(ctx, table.Draw{Table: alias, Limit: want.Limit}, first, counter.Next); err != nil {
 			return 0, err
 		}
 	}
@@ -353,26 +381,37 @@ func (c counters) Peek(table string) uint64 {
 	return max(s.next, counter.Next)
 }
 
-// PassOn goes by this node's own range only if that is the last to have been reserved.
 func (c counters) PassOn(ctx context.Context, table string) (uint64, error) {
 	view, err := c.tx.viewForDraw(ctx) // so that this voter knows of the others' ranges
 	if err != nil {
 		return 0, err
 	}
 	view.Release()
-	s, counter := c.lock(table)
-	own, isLast := s.next, counter.Era != 0 && s.end == counter.Next
-	s.mu.Unlock()
-	if isLast {
-		return own, nil
+	next, isKnown := c.nextGiven(table)
+	if isKnown {
+		return next, nil
 	}
-	next, err := c.nextOf(ctx, table)
-	return max(own, next), err
+	ceiling, err := c.nextOf(ctx, table)
+	return max(next, ceiling), err
+}
+
+// nextGiven is above every value that was given under a name, unless its counter is lost. It goes by this node's own range
+// only if that is the last to have been reserved.
+func (c counters) nextGiven(table string) (next uint64, isKnown bool) {
+	s, counter := c.lock(table)
+	defer s.mu.Unlock()
+	if counter.Era != 0 && s.end == counter.Next {
+		return s.next, true
+	}
+	return max(s.next, counter.Next), counter.Era != 0
 }
 
 // Restart drops the counter of a name that no branch uses any more. The branches are read after the counter, so a table
 // that has drawn from it is among them, or was dropped.
-func (c counters) Restart(ctx context.Context, name string) error {
+func (c counters) Restart(ctx context.Context, name string, tag uint64) error {
+	if err := c.forgetGoneNames(ctx, name, tag); err != nil {
+		return err
+	}
 	group := c.tx.repo.node.Counters()
 	counter := group.Counter(c.name(name))
 	_, ceiling, err := c.readCeiling(ctx, c.tx.view, name)

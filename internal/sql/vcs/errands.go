@@ -39,6 +39,8 @@ type errand struct {
 	Find    *chunk.Addr       `cbor:",omitempty"`
 	// Ahead only brings chunks, for a later write to a database.
 	Ahead *string `cbor:",omitempty"`
+	// Tag goes with Restart.
+	Tag uint64 `cbor:",omitempty"`
 	// EditBytes is that of the draft.
 	EditBytes int64 `cbor:",omitempty"`
 }

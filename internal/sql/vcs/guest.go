@@ -97,7 +97,7 @@ func (t guestTx) do(ctx context.Context, e errand) (response, error) {
 		return t.hold(ctx, e.Hold)
 	case e.Ahead != nil:
 		return response{}, t.requireWriter(*e.Ahead)
-	case e.Draw != nil && len(e.Draw.Aliases) <= maxAliases:
+	case e.Draw != nil && len(e.Draw.Aliases) <= maxAliases && len(e.Draw.FormerNames) <= maxFormerNames:
 		if err := t.requireWriter(e.Draw.Database); err != nil {
 			return response{}, err
 		}
@@ -121,7 +121,7 @@ func (t guestTx) do(ctx context.Context, e errand) (response, error) {
 		if err := t.requireWriter(e.Restart.Database); err != nil {
 			return response{}, err
 		}
-		return response{}, counters{t.Tx, e.Restart.Database}.Restart(ctx, e.Restart.Table)
+		return response{}, counters{t.Tx, e.Restart.Database}.Restart(ctx, e.Restart.Table, e.Tag)
 	}
 	return response{}, errBadErrand
 }

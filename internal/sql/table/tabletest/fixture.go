@@ -61,7 +61,7 @@ func (c counters) PassOn(_ context.Context, table string) (uint64, error) { retu
 
 func (c counters) Peek(table string) uint64 { return c[table] }
 
-func (c counters) Restart(_ context.Context, table string) error {
+func (c counters) Restart(_ context.Context, table string, _ uint64) error {
 	delete(c, table)
 	return nil
 }
