@@ -44,7 +44,6 @@ type cellWrite struct {
 // unsteadyGroup is two voters and a follower over one log. Its leader changes, and it drops turns and answers.
 type unsteadyGroup struct {
 	node      *repotest.Node
-	leader    atomic.Int32
 	answerers [2]repo.Answerer
 	unsteady  atomic.Bool
 	// These count the ways that were taken.
@@ -52,6 +51,26 @@ type unsteadyGroup struct {
 
 	mu     sync.Mutex
 	random *rand.Rand
+	leader int32
+	// term ends with the leader's, and with it all that the leader keeps for the other voter.
+	term    context.Context
+	endTerm context.CancelFunc
+}
+
+func (g *unsteadyGroup) lead() (leader int32, term context.Context) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leader, g.term
+}
+
+func (g *unsteadyGroup) handOver() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.endTerm != nil {
+		g.endTerm()
+	}
+	g.leader = 1 - g.leader
+	g.term, g.endTerm = context.WithCancel(context.Background())
 }
 
 func (g *unsteadyGroup) oneIn(n int) bool {
@@ -66,7 +85,11 @@ type unsteadyVoter struct {
 	number int32
 }
 
-func (v unsteadyVoter) Leading() bool                { return v.group.leader.Load() == v.number }
+func (v unsteadyVoter) Leading() bool {
+	leader, _ := v.group.lead()
+	return leader == v.number
+}
+
 func (v unsteadyVoter) Contested(reflog.Ref) bool    { return v.group.oneIn(2) }
 func (v unsteadyVoter) Serve(answerer repo.Answerer) { v.group.answerers[v.number] = answerer }
 
@@ -81,25 +104,25 @@ func (v unsteadyVoter) Applied(ctx context.Context, atLeast reflog.Position) (re
 func (v unsteadyVoter) AskLeader(ctx context.Context, q repo.Question, stage repo.Stage, _ ...reflog.Update) (repo.Answer, error) {
 	g := v.group
 	if g.oneIn(20) {
-		g.leader.Store(1 - g.leader.Load())
+		g.handOver()
 	}
-	if v.Leading() {
+	leader, term := g.lead()
+	if leader == v.number {
 		return repo.Answer{}, repo.ErrNotAsked
 	} else if stage != nil {
 		g.forwarded.Add(1)
 	}
-	// Both voters may take the other for the leader, and hold what that waits for.
-	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer cancel()
-	body, release := g.answerers[1-v.number](ctx, q, stage)
-	answer := repo.Answer{Body: body, End: func() {}, Lost: make(chan struct{})}
-	if release != nil && g.oneIn(3) {
-		g.lostTurns.Add(1)
-		release()
-	} else if release != nil {
-		answer.End = release
+	asked, end := context.WithCancel(term)
+	defer context.AfterFunc(ctx, end)()
+	body, release := g.answerers[leader](asked, q, stage)
+	if release != nil {
+		context.AfterFunc(asked, release)
+		if g.oneIn(3) { // and nobody is told
+			g.lostTurns.Add(1)
+			end()
+		}
 	}
-	return answer, nil
+	return repo.Answer{Body: body, End: end, Lost: term.Done()}, nil
 }
 
 type unsteadyLink struct {
@@ -139,6 +162,7 @@ func (g unsteadyGuest) Answer(ctx context.Context, e access.Errand) ([]byte, err
 }
 
 func (g *unsteadyGroup) serve(t *testing.T) (servers []testServer) {
+	g.handOver()
 	for number := range int32(2) {
 		servers = append(servers, serveAt(t, Options{Node: sequencedNode{g.node, unsteadyVoter{g.node.Sequencer(), g, number}}}))
 	}
