@@ -114,6 +114,8 @@ func TestAnEditToNullSurvivesABackfillOnBothSides(t *testing.T) {
 	for _, key := range pairingKeys {
 		base, edited := slices.Concat(pairsWith(key), bMovedToC[:1]), slices.Concat(steps("UPDATE t SET b = NULL WHERE id = 1"), bMovedToC[1:])
 		forked{one: bMovedToC[1:], other: edited, clash: flagFromBToC}.check(t, server, base...)
+		forked{one: bMovedToC[1:], other: append(bMovedToC[1:3:3], "UPDATE t SET c = NULL WHERE id = 1"), clash: flagFromBToC}.check(t, server, base...)
+		forked{one: steps(dropB), other: steps("UPDATE t SET c = b WHERE id = 1", dropB), rows: "1,10,20; 2,30,NULL"}.check(t, server, base...)
 		conn := migratedAndEdited(t, server, base, bMovedToC[1:], edited...)
 		conn.Must(t, "CALL dolt_merge('edit', "+flagFromBToC+")")
 		assert.Equal(t, "1,10,NULL; 2,30,40", conn.Ask("SELECT * FROM t ORDER BY id"))

@@ -139,6 +139,8 @@ func TestAReloadThatLacksAColumnDoesNotShowThatARowIsAsItWas(t *testing.T) {
 			assertNoWinner(t, migratedAndEdited(t, server, base, reload, change), refused)
 		}
 	}
+	forked{one: reloaded(columns, "(1, 0, 40), (2, 0, NULL)"), other: steps(edit), clash: refused}.
+		check(t, server, pairs[0], "INSERT INTO t VALUES (1, 0, NULL), (2, 0, 40)")
 	conn := migratedAndEdited(t, server, base, reloaded(columns, "(1, 0, 40), (2, 0, 20)"), edit)
 	assert.Contains(t, conn.Ask("CALL dolt_merge('edit', "+flagFromBToC+")"), anotherTable)
 	forked{one: reloaded(columns, "(1, 0, 20), (2, 0, 40)"), other: steps(edit), flag: flagFromBToC, rows: "1,1,20; 2,0,40"}.check(t, server, base...)
@@ -148,6 +150,12 @@ func TestADeleteIsNotLostToAReloadUnderOtherKeys(t *testing.T) {
 	forked{
 		one: reloaded("id INT PRIMARY KEY, a INT, b INT", "(11, 10, 20), (12, 30, 40)"), other: steps("DELETE FROM t WHERE id = 1"),
 		clash: "may have it under another key",
+	}.checkByEachRoute(t, compattest.Ours(t), pairs...)
+}
+
+func TestAnEditIsNotLostToAnotherRowThatLooksLikeItsResult(t *testing.T) {
+	forked{
+		one: reloaded("id INT PRIMARY KEY, a INT, b INT", "(2, 10, 20), (1, 30, 40)"), other: steps("UPDATE t SET a = 30, b = 40"), clash: anotherTable,
 	}.checkByEachRoute(t, compattest.Ours(t), pairs...)
 }
 

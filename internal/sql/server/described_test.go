@@ -51,6 +51,23 @@ func TestDoltsTriggersAndProceduresAreListedAndNeverRun(t *testing.T) {
 	c.expect("SELECT COUNT(*) FROM audit", "1")
 }
 
+func TestATriggerIsNotMergedAwayFromItsTable(t *testing.T) {
+	for change, clashes := range map[string]bool{
+		"RENAME TABLE t TO u": true, "DROP TABLE t": true, "ALTER TABLE t RENAME COLUMN id TO k": true,
+		"ALTER TABLE t ADD w INT": false, "RENAME TABLE audit TO notes": false,
+	} {
+		c := withPrograms(t)
+		c.must("USE atlas", "DROP TRIGGER note", "CALL dolt_branch('edit')", "CALL dolt_revert('HEAD')", "USE `atlas/edit`", change)
+		for _, call := range []string{"CALL dolt_merge('main')", "CALL `atlas/main`.dolt_merge('edit')"} {
+			if clashes {
+				c.refused(call, 1105, "one side gave it the trigger note")
+			} else {
+				c.must(call)
+			}
+		}
+	}
+}
+
 func TestAnUnreadableTableFailsAloneAndCanBeDropped(t *testing.T) {
 	c := withPrograms(t)
 	c.refused("SELECT * FROM atlas.g", 1054, `"a"`)

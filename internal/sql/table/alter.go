@@ -31,7 +31,7 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if err != nil {
 		return err
 	}
-	if err := CheckAgainstQueries(ctx, table.Layout, l); err != nil {
+	if err := t.checkAltered(ctx, table.Layout, l); err != nil {
 		return err
 	}
 	next, err := t.reindexed(ctx, table, l)

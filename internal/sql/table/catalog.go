@@ -66,7 +66,7 @@ func (r *Root) CreateTable(
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(CheckFormulaOrder(l), CheckAgainstQueries(ctx, nil, l)); err != nil {
+	if err := cmp.Or(CheckFormulaOrder(l), checkAgainstQueries(ctx, nil, l)); err != nil {
 		return err
 	}
 	if err := r.Store.Counters.Restart(ctx, name, countedTag(l)); err != nil {

@@ -93,10 +93,10 @@ func (r *Root) DropTrigger(ctx *sql.Context, name string) error {
 
 // dropTriggersOn goes before the drop of a table.
 func (r *Root) dropTriggersOn(ctx *sql.Context, table string) error {
-	triggers, err := r.fragments(ctx, triggerFragment, "")
+	triggers, err := r.Triggers(ctx)
 	for _, trigger := range triggers {
-		if err == nil && strings.EqualFold(tableOfTrigger(ctx, trigger), table) {
-			err = r.DropTrigger(ctx, trigger.name)
+		if err == nil && strings.EqualFold(TableOfTrigger(ctx, trigger), table) {
+			err = r.DropTrigger(ctx, trigger.Name)
 		}
 	}
 	return err

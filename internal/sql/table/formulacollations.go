@@ -14,9 +14,9 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// CheckAgainstQueries refuses a new check, default or formula that a query would compute otherwise. One that the old layout has
+// checkAgainstQueries refuses a new check, default or formula that a query would compute otherwise. One that the old layout has
 // stays, so that its table can still be changed, unless the new type of a column makes the difference. old is nil for a new table.
-func CheckAgainstQueries(ctx *sql.Context, old, next *layout.Layout) error {
+func checkAgainstQueries(ctx *sql.Context, old, next *layout.Layout) error {
 	known := expressionsOf(old)
 	for _, e := range expressionsOf(next) {
 		before := slices.IndexFunc(known, func(other storedExpression) bool { return other.text == e.text })

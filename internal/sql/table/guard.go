@@ -34,10 +34,10 @@ func (r *Root) unwritable(ctx *sql.Context, name string, table *Contents) (reaso
 			return reason, err
 		}
 	}
-	triggers, err := r.fragments(ctx, triggerFragment, "")
+	triggers, err := r.Triggers(ctx)
 	for _, trigger := range triggers {
-		if on := tableOfTrigger(ctx, trigger); on == "" || strings.EqualFold(on, name) {
-			return "a trigger (" + trigger.name + ")", nil
+		if on := TableOfTrigger(ctx, trigger); on == "" || strings.EqualFold(on, name) {
+			return "a trigger (" + trigger.Name + ")", nil
 		}
 	}
 	return "", err
@@ -70,13 +70,13 @@ func (r *Root) hasArtifacts(ctx *sql.Context, artifacts chunk.Addr) (bool, error
 	return len(commits) > 0, err
 }
 
-// tableOfTrigger is empty if the definition cannot be read.
-func tableOfTrigger(ctx *sql.Context, trigger fragment) string {
-	options := sql.NewSqlModeFromString(trigger.sqlMode).ParserOptions()
-	if limits.CheckRuns(trigger.text, options.AnsiQuotes) != nil {
+// TableOfTrigger is empty if the definition cannot be read.
+func TableOfTrigger(ctx *sql.Context, trigger Program) string {
+	options := sql.NewSqlModeFromString(trigger.SqlMode).ParserOptions()
+	if limits.CheckRuns(trigger.CreateStatement, options.AnsiQuotes) != nil {
 		return ""
 	}
-	statement, err := sqlparser.ParseWithOptions(ctx, trigger.text, options)
+	statement, err := sqlparser.ParseWithOptions(ctx, trigger.CreateStatement, options)
 	create, ok := statement.(*sqlparser.DDL)
 	if err != nil || !ok {
 		return ""

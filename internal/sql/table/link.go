@@ -263,6 +263,16 @@ func (e *LinkEnd) IsLike(other LinkEnd) bool {
 	return true
 }
 
+// HasTypesOf reports whether a reference of one is a search key for the other, which has as many columns.
+func (e *LinkEnd) HasTypesOf(other LinkEnd) bool {
+	for i := range e.Columns {
+		if !areComparable(e.column(i).Codec, other.column(i).Codec) {
+			return false
+		}
+	}
+	return e.Table != nil
+}
+
 // HasLayoutOf reports whether both tables exist, and are stored alike.
 func (e *LinkEnd) HasLayoutOf(other LinkEnd) bool {
 	return e.Table != nil && other.Table != nil && e.Table.Layout.ID == other.Table.Layout.ID
@@ -274,6 +284,19 @@ func (l *Link) IsOrphan(ctx *sql.Context, storage *edits.Storage, reference tupl
 		return false, err
 	}
 	return l.Child.has(ctx, storage, reference)
+}
+
+// Find gives a row that has a reference, if there is one. The table must be settled.
+func (e *LinkEnd) Find(ctx *sql.Context, storage *edits.Storage, reference tuple.Tuple) (row layout.Row, _ error) {
+	for entry, err := range e.search(ctx, storage, e.Table.Maps[e.position], reference) {
+		if err == nil {
+			row, err = e.Table.Maps[0].Find(ctx, storage, e.Table.Layout.Primary, e.rowKey(entry))
+		}
+		if row.Exists() || err != nil {
+			return row, err
+		}
+	}
+	return row, nil
 }
 
 func (e *LinkEnd) has(ctx *sql.Context, storage *edits.Storage, reference tuple.Tuple) (bool, error) {

@@ -18,6 +18,11 @@ const (
 	functionTable  = "dolt_user_functions"
 )
 
+// HoldsDefinitions reports whether each row of a table is a view, a trigger, an event or a routine.
+func HoldsDefinitions(name string) bool {
+	return name == FragmentTable || name == procedureTable || name == functionTable
+}
+
 // Routine is the definition of a stored procedure or function.
 type Routine = sql.StoredProcedureDetails
 

@@ -85,7 +85,7 @@ func (t *Table) rewrite(ctx *sql.Context, table *Contents, definition *layout.De
 	definition.UseTodaysEncodings()
 	l, err := definition.Build()
 	if err == nil {
-		err = CheckAgainstQueries(ctx, table.Layout, l)
+		err = t.checkAltered(ctx, table.Layout, l)
 	}
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/merge"
 	"github.com/relaychain/relaychain/internal/sql/table/tabletest"
 )
@@ -155,6 +156,19 @@ func TestBoxSearchReadsOnlyItsPartOfTheIndex(t *testing.T) {
 		"ST_GeomFromText('POLYGON((-2.5 -2.5, 2.5 -2.5, 2.5 2.5, -2.5 2.5, -2.5 -2.5))'))"))
 	gets, _ := f.Chunks.Calls()
 	require.Less(t, gets, 40)
+}
+
+func TestASpatialIndexThatAnEarlierReleaseLetTakeNullStillAnswers(t *testing.T) {
+	f := tabletest.New(t)
+	s := f.Open(chunk.Addr{})
+	s.Must("CREATE TABLE t (id INT PRIMARY KEY, at POINT NOT NULL SRID 0, SPATIAL KEY (at))")
+	redefineAsBefore(s, "t", func(d *layout.Definition) { d.Columns[1].Nullable = true })
+	s.Must("INSERT INTO t VALUES (1, POINT(1, 1)), (2, NULL), (3, POINT(20, 20))")
+	const search = "SELECT id FROM t WHERE ST_Intersects(at, ST_GeomFromText('POLYGON((0 0, 9 0, 9 9, 0 9, 0 0))'))"
+	s = f.Open(s.MustFlush())
+	require.Equal(t, "1", s.Ask(search))
+	s.Must("ALTER TABLE t ADD name TEXT", "DELETE FROM t WHERE at IS NULL", "ALTER TABLE t MODIFY at POINT NOT NULL SRID 0")
+	require.Equal(t, "1", s.Ask(search))
 }
 
 func TestPushdownSparesTheDecoding(t *testing.T) {

@@ -52,7 +52,16 @@ func (c *Coder) Fit(ctx *sql.Context, position int, value any, from sql.Type) (a
 		return c.excuse(ctx, emptyValue(column), sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name))
 	}
 	stored, err := c.destination(position).Fit(ctx, value, from)
+	if document, isDocument := stored.(sql.JSONWrapper); isDocument && err == nil && c.hasRulesOnValues() {
+		return layout.AsStored(ctx, document)
+	}
 	return c.excuse(ctx, stored, err)
+}
+
+// hasRulesOnValues reports whether a check or a formula may read a row before it is stored. Each must then see what it will
+// see afterwards, and a stored document does not tell a DECIMAL or a date from a double or a text.
+func (c *Coder) hasRulesOnValues() bool {
+	return len(c.Layout.Message.Checks) > 0 || c.Layout.HasFormula
 }
 
 func (c *Coder) destination(position int) scalar.Destination {

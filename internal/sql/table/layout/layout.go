@@ -3,9 +3,11 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -46,8 +48,12 @@ type Layout struct {
 	HasVirtual       bool
 	// Whole is nil, unless this is the layout of a version whose indexes lack rows: see WithShortIndexes.
 	Whole *Layout
+	// HasFormula says that a column is generated, or has an expression for its default.
+	HasFormula bool
 
 	valueEncodings []tuple.Encoding
+	// byTag has the positions of the columns, in the order of their tags.
+	byTag []int32
 }
 
 // Column is one of the user's columns.
@@ -125,7 +131,10 @@ func Parse(data []byte) (*Layout, error) {
 			l.AutoIncrement, l.MaxAutoIncrement = i, codec.maxInteger()
 		}
 		l.HasVirtual = l.HasVirtual || column.Virtual
+		l.HasFormula = l.HasFormula || column.Generated || strings.HasPrefix(column.Default, "(")
+		l.byTag = append(l.byTag, int32(i)) //nolint:gosec // a schema has positions of 16 bits
 	}
+	slices.SortStableFunc(l.byTag, func(a, b int32) int { return cmp.Compare(l.Columns[a].Tag, l.Columns[b].Tag) })
 	if err := l.placeColumns(); err != nil {
 		return nil, err
 	}
@@ -136,6 +145,9 @@ func Parse(data []byte) (*Layout, error) {
 		index, err := l.newSecondary(&message.Indexes[i])
 		if err != nil {
 			return nil, fmt.Errorf("index %s: %w", message.Indexes[i].Name, err)
+		}
+		if index.Spatial && slices.ContainsFunc(index.Declared, func(at int) bool { return l.Columns[at].Nullable }) {
+			index.Searchable = false // earlier releases let a MODIFY allow NULL, whose entries have no cell
 		}
 		l.Indexes = append(l.Indexes, index)
 	}
@@ -222,7 +234,11 @@ func (l *Layout) ColumnByName(name string) int {
 
 // ColumnByTag returns the position of a column, or -1.
 func (l *Layout) ColumnByTag(tag uint64) int {
-	return slices.IndexFunc(l.Columns, func(c Column) bool { return c.Tag == tag })
+	i, found := slices.BinarySearchFunc(l.byTag, tag, func(at int32, tag uint64) int { return cmp.Compare(l.Columns[at].Tag, tag) })
+	if !found {
+		return -1
+	}
+	return int(l.byTag[i])
 }
 
 // Schema describes the columns to the engine. Each call makes a new copy, since the engine changes what it is given.

@@ -345,3 +345,9 @@ func marshalJSON(ctx context.Context, document sql.JSONWrapper) ([]byte, error) 
 	}
 	return jsondoc.Marshal(value)
 }
+
+// AsStored gives a document as a read will give it.
+func AsStored(ctx context.Context, document sql.JSONWrapper) (sql.JSONWrapper, error) {
+	text, err := marshalJSON(ctx, document)
+	return jsondoc.NewStored(text), err
+}

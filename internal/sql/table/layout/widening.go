@@ -39,7 +39,8 @@ func Holds(to, from sql.Type) bool {
 	if short, ok := from.(sql.StringType); ok {
 		long, ok := to.(sql.StringType)
 		pads := to.Type() == sqltypes.Binary || to.Type() == sqltypes.Char
-		return ok && !pads && short.Collation() == long.Collation() && short.MaxByteLength() <= long.MaxByteLength()
+		return ok && !pads && short.Collation() == long.Collation() && short.MaxByteLength() <= long.MaxByteLength() &&
+			mostCharacters(short) <= mostCharacters(long)
 	}
 	if from.Type() != to.Type() {
 		return false
@@ -57,6 +58,14 @@ func Holds(to, from sql.Type) bool {
 		return narrow.Collation() == wide.Collation() && len(membersBeyond(narrow, wide)) == 0
 	}
 	return false
+}
+
+// mostCharacters is for those of one byte, since a TEXT is bounded only by its bytes.
+func mostCharacters(typ sql.StringType) int64 {
+	if types.IsTextBlob(typ) {
+		return typ.MaxByteLength()
+	}
+	return typ.MaxCharacterLength()
 }
 
 func membersBeyond(of, other membered) []string {

@@ -47,11 +47,11 @@ func setAsideClash(keptAs string) rowClash {
 
 const errAnotherTable rowClash = "one side changed it, and the other replaced the table by one in which that key has another row"
 
-// refuseUncomparable takes a changed row as the base stores it. A table that has taken the name, and lacks a column in which
-// the row had a value, cannot show that it has the row as it was. No side can win that, since it is not known which rows meet.
+// refuseUncomparable takes the base's version of a changed row. A table that has taken the name, and lacks a column,
+// cannot show that it has the row as it was. No side can win that, since it is not known which rows meet.
 func (r *rowMerger) refuseUncomparable(base layout.Row) error {
 	for _, source := range r.lost {
-		if old := &r.base.Layout.Columns[source]; r.byUs.passed && r.keptAs == "" && !old.Generated && fieldIn(base, old) != nil {
+		if old := &r.base.Layout.Columns[source]; r.byUs.passed && r.keptAs == "" && !old.Generated && base.Exists() {
 			return schemaClash("one side changed its rows, and the other replaced it by a table without " + old.Name +
 				", in which a key may have another row" + r.advice[old.Tag])
 		}

@@ -52,9 +52,9 @@ type buriedColumn struct {
 	columnLife
 	// undone says that it went because its addition was reverted.
 	undone bool
-	// before is the last version of the table that had it, at that position.
-	before   *table.Contents
-	position int
+	// before is the last version of the table that had it, at that position, and after the next.
+	before, after *table.Contents
+	position      int
 	// lookalike says that a new column has made the table what it was before, so that its bytes prove nothing.
 	lookalike bool
 	// awaited says that it went when its table was made anew, and that this has had no rows since.
@@ -200,7 +200,7 @@ func (l *columnLives) become(later *table.Contents, sources []int, leg Leg) {
 	}
 	for i, column := range l.columns {
 		if !slices.Contains(sources, i) {
-			l.buried = append(l.buried, buriedColumn{columnLife: column, undone: leg.Undoes, before: l.table, position: i})
+			l.buried = append(l.buried, buriedColumn{columnLife: column, undone: leg.Undoes, before: l.table, after: later, position: i})
 		}
 	}
 	l.justFilled = l.table.Count == 0 && later.Count > 0

@@ -106,7 +106,7 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row) (ours, won
 // mixOrTake gives the winner the cells that conflict, or all if the two rows may have nothing in common but their key.
 func (r *rowMerger) mixOrTake(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
 	if base.Exists() && r.keptAs == "" {
-		if mixed, err := r.mergeCells(ctx, base, ours, theirs, r.winner()); !errors.Is(err, errAnotherTable) {
+		if mixed, err := r.mergeCells(ctx, base, ours, theirs, r.winner()); !errors.Is(err, errAnotherTable) && !errors.Is(err, errRedefined) {
 			return mixed, err
 		}
 	}

@@ -54,6 +54,8 @@ func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _
 		return converted, theirs, err
 	} else if err := r.findFresh(ctx); err != nil {
 		return base, theirs, err
+	} else if err := r.refuseUnpairedDefaults(ctx); err != nil {
+		return base, theirs, err
 	}
 	restated, values, err := r.convert(ctx, r.theirs.Layout, r.fresh, theirs, nil)
 	if err == nil && values != nil && r.dropInvented(r.theirs.Layout, values) {

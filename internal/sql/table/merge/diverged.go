@@ -164,7 +164,7 @@ func (d *divergence) mergeSchemas(ctx *sql.Context) error {
 	} else if !canMigrate(d.ours.Layout, d.result) || !canMigrate(d.theirs.Layout, d.result) {
 		return errInconvertible
 	}
-	if err := table.CheckAgainstQueries(ctx, d.ours.Layout, d.result); err != nil && table.CheckAgainstQueries(ctx, d.theirs.Layout, d.result) != nil {
+	if err := table.CheckDefinition(ctx, d.result, d.ours.Layout, d.theirs.Layout); err != nil {
 		return disagreement("together those changes fail: %v", err)
 	}
 	return d.checkDefaults(ctx)

@@ -43,6 +43,11 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 				continue
 			}
 			l, err := m.root.LinkOf(ctx, key)
+			if err == nil && m.mode == MergeBranches {
+				if fault := m.checkActions(ctx, l); fault != nil {
+					return keys, m.clashOfKey(key, fault.Error())
+				}
+			}
 			if err == nil {
 				keys[i], links = l.Resolved(), append(links, l)
 			} else if !m.isAsOnOneSide(ctx, key, sides[1], sides[2]) {
@@ -55,8 +60,25 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 		if err == nil {
 			err = m.findOrphans(ctx, l)
 		}
+		if err == nil {
+			err = m.refuseMovedParents(ctx, l)
+		}
 	}
 	return err
+}
+
+// checkActions lets a fault stay that a side has already.
+func (m *merger) checkActions(ctx *sql.Context, l *table.Link) error {
+	fault := table.CheckActions(l.Resolved(), l.Child.Table.Layout)
+	for _, side := range []*table.RootValue{m.ours, m.theirs} {
+		if fault == nil {
+			break
+		}
+		if own, _ := m.counterpart(ctx, side, l); own != nil && table.CheckActions(own.Resolved(), own.Child.Table.Layout) != nil {
+			return nil
+		}
+	}
+	return fault
 }
 
 // clashOfKey is for a key's definition. A preview counts it against the schema of the child.
@@ -194,10 +216,22 @@ type orphanSearch struct {
 
 // testNewReferences tests each reference that a row has in one version of a table, and lacks in another.
 func (s *orphanSearch) testNewReferences(ctx *sql.Context, without, with table.LinkEnd) error {
+	return eachNewReference(ctx, s.root, without, with, func(row layout.Row, reference tuple.Tuple) error {
+		if slices.Equal(reference, s.last) && s.trial == nil {
+			return nil
+		}
+		s.last = reference
+		return s.test(ctx, with, row, reference)
+	})
+}
+
+func eachNewReference(ctx *sql.Context, r *table.Root, without, with table.LinkEnd, visit func(layout.Row, tuple.Tuple) error) error {
 	if table.SameContents(without.Table, with.Table) {
 		return nil
+	} else if !ordersAlike(without.Table.Layout, with.Table.Layout) {
+		without.Table = table.EmptyContents(with.Table.Layout)
 	}
-	differ, err := s.root.Differ(ctx, without.Table, with.Table)
+	differ, err := r.Differ(ctx, without.Table, with.Table)
 	if err != nil {
 		return err
 	}
@@ -209,11 +243,10 @@ func (s *orphanSearch) testNewReferences(ctx *sql.Context, without, with table.L
 		row := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
 		reference := with.Reference(row)
 		old := without.Reference(layout.Row{Key: difference.From.Key, Value: difference.From.Value})
-		if reference == nil || slices.Equal(reference, old) || slices.Equal(reference, s.last) && s.trial == nil {
+		if reference == nil || slices.Equal(reference, old) {
 			continue
 		}
-		s.last = reference
-		if err := s.test(ctx, with, row, reference); err != nil {
+		if err := visit(row, reference); err != nil {
 			return err
 		}
 	}

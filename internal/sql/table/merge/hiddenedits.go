@@ -25,10 +25,13 @@ type hiddenEdits struct {
 	gone []int
 	// unstarted has the tags of the new columns of which it is not known what the rows began with.
 	unstarted []uint64
+	// loneDrops says of those that were asked whether their commit has changed no row.
+	loneDrops map[*buriedColumn]bool
 }
 
 func (r *rowMerger) newHiddenEdits(gone []int, unstarted []uint64) hiddenEdits {
-	return hiddenEdits{r, [2]baseRows{r.newBaseRows(r.ours, r.standIn), r.newBaseRows(r.theirs, r.standIn)}, gone, unstarted}
+	rows := [2]baseRows{r.newBaseRows(r.ours, r.standIn), r.newBaseRows(r.theirs, r.standIn)}
+	return hiddenEdits{r, rows, gone, unstarted, map[*buriedColumn]bool{}}
 }
 
 // lostByBoth lists columns of the base.
@@ -84,8 +87,8 @@ func (h hiddenEdits) reviewCell(ctx *sql.Context, row layout.Row, start cell, id
 		lost := cell{from, gone, row}
 		mayHide, err := !lost.isNull() || !start.isNull(), error(nil)
 		if source >= 0 && !slices.Contains(h.gone, source) { // which is not new
-			if mayHide, err = h.editedBeforeLoss(ctx, k, gone, row); err == nil && !mayHide && !lost.isNull() {
-				mayHide, err = other.holds(ctx, lost)
+			if mayHide, err = h.editedBeforeLoss(ctx, k, row, gone, source); err == nil && !mayHide && !lost.isNull() {
+				mayHide, err = h.mayMissCopy(ctx, k.lastWith[lost.column().Tag], lost, other)
 			}
 		}
 		if err != nil || mayHide {
@@ -107,9 +110,26 @@ func (h hiddenEdits) reviewCell(ctx *sql.Context, row layout.Row, start cell, id
 		column.Name, h.root.DescribeRow(ctx, h.name, from.Layout, row)))
 }
 
+// mayMissCopy is for a side whose drop came in one commit with writes, as by a squash, so that its last edits of the column
+// are unknown. They matter where the other side has put the lost value in a cell.
+func (h hiddenEdits) mayMissCopy(ctx *sql.Context, dropped *buriedColumn, lost, other cell) (bool, error) {
+	if isThere, err := other.holds(ctx, lost); dropped == nil || !isThere || err != nil {
+		return false, err
+	}
+	isLone, known := h.loneDrops[dropped]
+	if !known {
+		var err error
+		if isLone, err = isCopy(ctx, h.root, dropped.after, dropped.before, false); err != nil {
+			return false, err
+		}
+		h.loneDrops[dropped] = isLone
+	}
+	return !isLone, nil
+}
+
 // editedBeforeLoss takes a row of the base, and a column that a side has lost. It reports whether the last version of
-// the side with that column may have had another value there.
-func (r *rowMerger) editedBeforeLoss(ctx *sql.Context, k *kinship, source int, row layout.Row) (bool, error) {
+// the side with that column may have had another value there, or in some others.
+func (r *rowMerger) editedBeforeLoss(ctx *sql.Context, k *kinship, row layout.Row, source int, others ...int) (bool, error) {
 	last := k.lastWith[r.base.Layout.Columns[source].Tag]
 	if last == nil || r.base.Layout.Columns[source].Generated {
 		return false, nil
@@ -127,6 +147,11 @@ func (r *rowMerger) editedBeforeLoss(ctx *sql.Context, k *kinship, source int, r
 		return false, err
 	}
 	kept, err := cell{rows.to, last.position, own}.holds(ctx, cell{rows.from, source, row})
+	for _, other := range others {
+		if at := sameColumn(r.base.Layout, other, last.before.Layout); at >= 0 && kept && err == nil {
+			kept, err = cell{rows.to, at, own}.holds(ctx, cell{rows.from, other, row})
+		}
+	}
 	return !kept, err
 }
 
@@ -141,7 +166,7 @@ func (r *rowMerger) refuseDeleteOfHiddenEdit(ctx *sql.Context, row layout.Row) e
 	}
 	for _, source := range r.lost {
 		old := &r.base.Layout.Columns[source]
-		if edited, err := r.editedBeforeLoss(ctx, &r.byUs, source, row); err != nil || edited {
+		if edited, err := r.editedBeforeLoss(ctx, &r.byUs, row, source); err != nil || edited {
 			return cmp.Or(err, error(rowClash(deleted+"it wrote to "+old.Name+" and dropped that column"+r.advice[old.Tag])))
 		}
 	}

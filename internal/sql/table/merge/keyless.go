@@ -99,9 +99,31 @@ func (r *rowMerger) theirChanges(ctx *sql.Context, yield func(key []byte, base, 
 			if old, _, err := r.namesake(ctx, r.base, theirs); err != nil || old.Exists() {
 				return err
 			}
+			if r.takesCopiesApart {
+				for copies := table.CopiesOf(theirs); copies > 0 && err == nil; copies-- {
+					err = cmp.Or(ctx.Err(), yield(difference.Key(), base, table.WithCopies(theirs, 1)))
+				}
+				return err
+			}
 		}
 		return yield(difference.Key(), base, theirs)
 	})
+}
+
+// refuseUnpairedDefaults is for a new row of theirs. If that may be the edit of an old one, it would miss the default
+// which the old rows have got in a column.
+func (r *rowMerger) refuseUnpairedDefaults(ctx *sql.Context) error {
+	for _, at := range r.gained {
+		first, present := &r.start.Layout.Columns[at], &r.fresh.Layout.Columns[at]
+		if startOf(first) == startOf(present) || isRequired(present) {
+			continue
+		}
+		if edited, err := r.mayHaveEdited(ctx, r.theirs); err != nil || edited {
+			return cmp.Or(err, error(schemaClash("one side added "+first.Name+" and changed its default, and without a unique key it is not "+
+				"known which new rows of the other are edits; run that migration on both sides")))
+		}
+	}
+	return nil
 }
 
 // checkWinnable refuses a clash over a row that has no identity, if the loser may have edited it: that side has fewer
@@ -124,14 +146,24 @@ func (r *rowMerger) checkWinnable(ctx *sql.Context, loser *table.Contents, base,
 
 // unlessUnpaired takes the winner from a clash over a side's new row, if that may be an edit: to lose it would delete the row.
 func (r *rowMerger) unlessUnpaired(ctx *sql.Context, side *table.Contents, clash error) error {
-	if !isConflict(clash) || !side.Layout.Keyless || r.standIn != nil || r.onlyAdded[side] {
+	if !isConflict(clash) {
 		return clash
-	}
-	if removed, err := addsRows(ctx, r.root, side, r.base); err != nil || removed {
+	} else if edited, err := r.mayHaveEdited(ctx, side); err != nil || edited {
 		return cmp.Or(err, errUnpaired)
 	}
-	r.onlyAdded.Add(side)
 	return clash
+}
+
+// mayHaveEdited reports whether nothing pairs the rows of a side, and it has removed one.
+func (r *rowMerger) mayHaveEdited(ctx *sql.Context, side *table.Contents) (bool, error) {
+	if !side.Layout.Keyless || r.standIn != nil || r.onlyAdded[side] {
+		return false, nil
+	}
+	removed, err := addsRows(ctx, r.root, side, r.base)
+	if err == nil && !removed {
+		r.onlyAdded.Add(side)
+	}
+	return removed, err
 }
 
 // changedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,

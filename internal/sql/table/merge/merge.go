@@ -164,6 +164,11 @@ func (m *merger) merge(ctx *sql.Context) error {
 			return err
 		}
 	}
+	if m.mode == MergeBranches {
+		if err := m.refuseStrandedTriggers(ctx); err != nil || len(m.clashes) > 0 {
+			return err
+		}
+	}
 	return m.mergeForeignKeys(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -21,7 +22,9 @@ type mixedRow struct {
 
 // mergeCells takes each column from the side that changed it, and tests the result.
 func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row, winner Side) (layout.Row, error) {
-	if err := r.refuseStrangers(ctx, base, ours, theirs); err != nil {
+	if table.HoldsDefinitions(r.name) {
+		return layout.Row{}, errRedefined
+	} else if err := r.refuseStrangers(ctx, base, ours, theirs); err != nil {
 		return layout.Row{}, err
 	}
 	coder, mixed := r.writer.Coder, mixedRow{rowMerger: r, was: base, our: ours, their: theirs, winner: winner}
@@ -30,7 +33,7 @@ func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row, 
 		err = mixed.mergeCell(ctx, i, values)
 	}
 	if err == nil {
-		err = r.regenerate(ctx, values, ours, theirs)
+		err = r.regenerate(ctx, values, base, ours, theirs)
 	}
 	if err == nil {
 		err = strictly(ctx, func() error { return coder.Check(ctx, values) })

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -50,9 +52,11 @@ type rowMerger struct {
 	coders map[*layout.Layout]*coding.Coder
 	// standIn is nil in a replay, which pairs no rows.
 	standIn standIn
+	// takesCopiesApart says that each copy of a new row is converted by itself, since it gets a default of its own.
+	takesCopiesApart bool
 	// loserOnlyRemoved is set once checkWinnable has found that the losing side added no row.
 	loserOnlyRemoved bool
-	// onlyAdded has the sides that unlessUnpaired has found to have removed no row.
+	// onlyAdded has the sides that mayHaveEdited has found to have removed no row.
 	onlyAdded set.Of[*table.Contents]
 }
 
@@ -126,6 +130,8 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	if m.preview != nil {
 		return r.listConflicts(ctx)
 	}
+	r.takesCopiesApart = ours.Layout.Keyless &&
+		slices.ContainsFunc(r.gained, func(at int) bool { return hasVaryingDefault(&ours.Layout.Columns[at]) })
 	if err := r.apply(ctx); err != nil {
 		return err
 	}
@@ -266,6 +272,8 @@ func (r *rowMerger) put(ctx *sql.Context, before, after layout.Row) error {
 	if after.Exists() && (!before.Exists() || primary.Order.Compare(before.Key, after.Key) != 0) {
 		if rival, err := r.writer.Rows.Find(ctx, after.Key); err != nil {
 			return err
+		} else if rival.Exists() && r.takesCopiesApart && !before.Exists() {
+			return r.writer.Replace(ctx, rival, table.WithCopies(rival, table.CopiesOf(rival)+table.CopiesOf(after)))
 		} else if rival.Exists() {
 			return r.writer.Duplicate(ctx, primary, rival)
 		}
@@ -299,7 +307,18 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 func isRowClash(err error) bool {
 	return isConflict(err) || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
 		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) ||
-		errors.Is(err, errUnpaired)
+		errors.Is(err, errUnpaired) || isMisfit(err)
+}
+
+// isMisfit picks the errors of a formula or a default whose result its type does not hold.
+func isMisfit(err error) bool {
+	const erTruncated, erResultOutOfRange = 1265, 1690
+	numbers := []int{mysql.ERWarnDataOutOfRange, mysql.ERDataTooLong, mysql.ERTruncatedWrongValue, mysql.ERTruncatedWrongValueForField, erTruncated, erResultOutOfRange}
+	if known, ok := errors.AsType[*mysql.SQLError](err); ok {
+		return slices.Contains(numbers, known.Num)
+	}
+	return sql.ErrValueOutOfRange.Is(err) || types.ErrLengthBeyondLimit.Is(err) || types.ErrConvertToDecimalLimit.Is(err) ||
+		types.ErrDataTruncatedForColumnAtRow.Is(err) || types.ErrConvertingToTime.Is(err)
 }
 
 func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
@@ -371,10 +390,12 @@ func (r *rowMerger) join(ctx *sql.Context, base, ours, theirs layout.Row) (layou
 			return layout.Row{}, errKeyGeneratedTwice
 		}
 	}
-	switch {
-	case !ours.Exists() && !theirs.Exists() && r.byUs.passed != r.byThem.passed:
+	switch isSame, mayBeStranger := table.SameRow(ours, theirs), base.Exists() && r.byUs.passed != r.byThem.passed; {
+	case isSame && mayBeStranger && ours.Exists():
+		return layout.Row{}, errAnotherTable
+	case isSame && mayBeStranger:
 		return layout.Row{}, errMayHaveMoved
-	case table.SameRow(ours, theirs):
+	case isSame:
 		return ours, nil
 	case !ours.Exists() || !theirs.Exists():
 		return layout.Row{}, rowClash("one side deleted it and the other changed it" + r.adviceOnMoves)
@@ -421,16 +442,31 @@ func strictly(ctx *sql.Context, evaluate func() error) error {
 	return nil
 }
 
-// regenerate computes only the generated columns whose inputs are those of neither side.
-func (r *rowMerger) regenerate(ctx *sql.Context, values sql.Row, sides ...layout.Row) (err error) {
+// regenerate computes only the generated columns whose inputs are those of neither side. If both have them, it takes the
+// value that is not the base's: that has come with the column, where the merge has computed the others in its own session.
+func (r *rowMerger) regenerate(ctx *sql.Context, values sql.Row, base, ours, theirs layout.Row) error {
+	coder := r.writer.Coder
 	if !slices.ContainsFunc(r.ours.Layout.Columns, func(c layout.Column) bool { return c.Generated }) {
 		return nil
 	}
-	versions := make([]sql.Row, len(sides))
-	for i, side := range sides {
-		if versions[i], err = r.writer.Coder.Decode(ctx, side); err != nil {
+	our, ourErr := coder.Decode(ctx, ours)
+	their, theirErr := coder.Decode(ctx, theirs)
+	rules, err := coder.LoadRules(ctx)
+	if err = cmp.Or(ourErr, theirErr, err); err != nil {
+		return err
+	}
+	differs := func(at int) bool { return !coding.IsSameValue(ctx, our[at], their[at]) }
+	for at, column := range r.ours.Layout.Columns {
+		if !column.Generated || column.Virtual || !base.Exists() || !differs(at) || slices.ContainsFunc(rules.Inputs[at], differs) {
+			continue
+		}
+		if weKept, err := coder.Same(ctx, at, base, ours); err != nil {
 			return err
+		} else if weKept {
+			our[at] = their[at]
+		} else {
+			their[at] = our[at]
 		}
 	}
-	return strictly(ctx, func() error { return r.writer.Coder.Regenerate(ctx, values, versions...) })
+	return strictly(ctx, func() error { return coder.Regenerate(ctx, values, our, their) })
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql/types"
-
 	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -69,7 +67,7 @@ func (s *schemaMerger) merge() (*layout.Layout, error) {
 	} else if err := table.CheckFormulaOrder(result); err != nil {
 		return nil, disagreement("together those changes fail: %v", err)
 	}
-	return result, cmp.Or(checkMeaning(s.ours, result), checkMeaning(s.theirs, result), s.checkIndexTypes(result))
+	return result, cmp.Or(checkMeaning(s.ours, result), checkMeaning(s.theirs, result))
 }
 
 // mergePart is threeWay, and notes the part's name if it clashes.
@@ -178,28 +176,4 @@ func checkMeaning(side, result *layout.Layout) (err error) {
 		}
 	}
 	return err
-}
-
-// checkIndexTypes refuses an index that neither side has on columns like the result's.
-func (s *schemaMerger) checkIndexTypes(result *layout.Layout) error {
-	for _, index := range result.Definition().Indexes {
-		isProven := func(side *layout.Layout) bool {
-			return hasIndexLike(side.Definition(), index) && !slices.ContainsFunc(index.Tags, func(tag uint64) bool {
-				return !staysIndexable(index, columnWith(side, tag), columnWith(result, tag))
-			})
-		}
-		if !isProven(s.ours) && !isProven(s.theirs) {
-			return disagreement("index %s does not suit a column as the other side changed it", index.Name)
-		}
-	}
-	return nil
-}
-
-func staysIndexable(index layout.IndexDefinition, was, is *layout.Column) bool {
-	if index.Spatial {
-		return types.IsGeometry(is.Codec.Type) && !is.Nullable
-	} else if at := slices.Index(index.Tags, is.Tag); at < len(index.PrefixLengths) && index.PrefixLengths[at] > 0 {
-		return layout.Holds(is.Codec.Type, was.Recollated(is).Codec.Type)
-	}
-	return was.MayBeLarge() || !is.MayBeLarge()
 }

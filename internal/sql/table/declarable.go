@@ -1,0 +1,146 @@
+package table
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// The engine judges a new table as a whole, but of an altered one only the clause at hand, and a merge it never sees.
+// These are its rules on parts that must go together. A table that broke one could not be loaded from its dump.
+
+// fault is a rule that a column breaks, by itself or in an index.
+type fault struct {
+	tag  uint64
+	rule string
+}
+
+// CheckDefinition refuses a changed definition that CREATE TABLE would refuse. A fault that an earlier one has stays, so
+// that its table can still be changed.
+func CheckDefinition(ctx *sql.Context, next *layout.Layout, earlier ...*layout.Layout) error {
+	for found, err := range faultsOf(next) {
+		hasIt := func(old *layout.Layout) bool {
+			for known := range faultsOf(old) {
+				if known == found {
+					return true
+				}
+			}
+			return false
+		}
+		if !slices.ContainsFunc(earlier, hasIt) {
+			return err
+		}
+	}
+	var err error
+	for _, old := range earlier {
+		if err = checkAgainstQueries(ctx, old, next); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func faultsOf(l *layout.Layout) func(yield func(fault, error) bool) {
+	return func(yield func(fault, error) bool) {
+		for i := range l.Columns {
+			if rule, err := columnFault(&l.Columns[i]); err != nil && !yield(fault{l.Columns[i].Tag, rule}, err) {
+				return
+			}
+		}
+		for _, index := range l.Indexes {
+			for part, at := range index.Declared {
+				if rule, err := indexFault(index, part, &l.Columns[at]); err != nil && !yield(fault{l.Columns[at].Tag, rule}, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+var clock = regexp.MustCompile(`(?i)^(?:current_timestamp|now)(?:\((\d*)\))?$`)
+
+// suitsClock takes a default or an ON UPDATE. The clock must have just the digits of the column.
+func suitsClock(expression string, typ sql.Type) bool {
+	match := clock.FindStringSubmatch(expression)
+	if match == nil {
+		return true
+	}
+	return (types.IsDatetimeType(typ) || types.IsTimestampType(typ)) &&
+		cmp.Or(match[1], "0") == strconv.Itoa(typ.(sql.DatetimeType).Precision())
+}
+
+func columnFault(c *layout.Column) (rule string, _ error) {
+	switch typ := c.Codec.Type; {
+	case c.AutoIncrement && !types.IsInteger(typ):
+		return "counter's type", sql.ErrInvalidColumnSpecifier.New(c.Name)
+	case c.AutoIncrement && c.Default != "" && c.Default != "NULL":
+		return "counter's default", sql.ErrInvalidColumnDefaultValue.New(c.Name)
+	case !c.Generated && c.Default != "" && !suitsClock(c.Default, typ):
+		return "default", sql.ErrInvalidColumnDefaultValue.New(c.Name)
+	case c.OnUpdate != "" && (c.Generated || !suitsClock(c.OnUpdate, typ)):
+		return "on update", sql.ErrInvalidOnUpdate.New(c.Name)
+	}
+	return "", nil
+}
+
+// indexFault takes one part of an index.
+func indexFault(index *layout.Index, part int, c *layout.Column) (rule string, _ error) {
+	typ, prefix := c.Codec.Type, int64(0)
+	if part < len(index.PrefixLengths) {
+		prefix = int64(index.PrefixLengths[part])
+	}
+	text, isText := typ.(sql.StringType)
+	switch {
+	case c.SystemHidden || index.FullText || index.Vector:
+	case index.Spatial && !types.IsGeometry(typ):
+		return "spatial type", sql.ErrBadSpatialIdxCol.New()
+	case index.Spatial && c.Nullable:
+		return "spatial NULL", sql.ErrNullableSpatialIdx.New()
+	case types.IsJSON(typ):
+		return "document", sql.ErrJSONIndex.New(c.Name)
+	case prefix > 0 && (!isText || prefix*text.CharacterSet().MaxLength() > text.MaxByteLength()):
+		return "prefix", sql.ErrInvalidIndexPrefix.New(c.Name)
+	case prefix > 0 && prefix*text.CharacterSet().MaxLength() > analyzer.MaxBytePrefix:
+		return "long prefix", sql.ErrKeyTooLong.New()
+	case prefix > 0 || !types.IsTextBlob(typ):
+	case !index.Unique:
+		return "no prefix", sql.ErrInvalidBlobTextKey.New(c.Name)
+	case !text.Collation().Collation().IsCaseSensitive || !text.Collation().Collation().IsAccentSensitive:
+		return "collation", sql.ErrCollationNotSupportedOnUniqueTextIndex.New()
+	}
+	return "", nil
+}
+
+// CheckActions takes a foreign key and a layout of its child. No stored formula may read a column that the key sets.
+func CheckActions(key serial.ForeignKey, child *layout.Layout) error {
+	actions := sql.ForeignKeyConstraint{OnUpdate: referentialAction(key.OnUpdate), OnDelete: referentialAction(key.OnDelete)}
+	readsKey := func(c layout.Column) bool {
+		return c.Generated && !c.Virtual && slices.ContainsFunc(key.Child.Tags, func(tag uint64) bool {
+			at := child.ColumnByTag(tag)
+			return at >= 0 && layout.Mentions(c.Default, child.Columns[at].Name)
+		})
+	}
+	if !actions.AllowStoredGeneratedColumnReference() && slices.ContainsFunc(child.Columns, readsKey) {
+		return sql.ErrStoredGeneratedColumnForeignKeyConflict.New()
+	}
+	return nil
+}
+
+// checkAltered is CheckDefinition with the table's foreign keys.
+func (t *Table) checkAltered(ctx *sql.Context, old, next *layout.Layout) error {
+	keys, err := t.Root.LoadForeignKeys(ctx, t.Root.ForeignKeys)
+	for _, key := range keys {
+		if err == nil && IsChild(key, t.name) && CheckActions(key, old) == nil {
+			err = CheckActions(key, next)
+		}
+	}
+	return cmp.Or(err, CheckDefinition(ctx, next, old))
+}
