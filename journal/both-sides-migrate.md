@@ -82,7 +82,7 @@ The last mend lost a row, as a second reading found: in a table without a key it
 
 ## What is left
 
-- A backfill that changed no row which is still there leaves no sign, so a new row gets the placeholder.
+- A backfill that changed none of the older rows which are still there leaves no sign, so a new row gets the placeholder.
 - A copy that is created under another name and swapped in still clashes. The unreleased tree paired it by name if its rows proved it; those tests were not taken.
 - Sides that narrowed a type alike keep main's stricter rule, so two cases of that tree's tests now expect a clash.
 - Each side dropping another column clashes. It would need the guards of lost values to run in both directions.

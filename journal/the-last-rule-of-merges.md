@@ -1,5 +1,7 @@
 # The last rule of merges
 
+[A stricter rule](merges-cross-known-steps.md) has since replaced this one.
+
 ## The problem
 
 Merges infer [which column is which](which-column-is-which.md), in 3,254 lines, and each guess had bred the next bug. An independent, model-run test

@@ -9,7 +9,13 @@
 
 **Cause.** Since the base, main has lost a column and gained none, so [the last rule of merges](../the-last-rule-of-merges.md) sees a plain drop.
 
-**Fix.** Once a value would be left out, the merge reads the base and the side that dropped the column. A kept column counts as gained if:
+**Fix.** Any value that the other side added or changed in a dropped column clashes: see [known steps](../merges-cross-known-steps.md). The tests are
+`TestANewRowKeepsAValueThatWasCopiedIntoAnOlderColumn` and `TestNoValueIsLostToABackfillOfAnOlderColumnInAnyHistory`. A new row with such a value needs
+`--column=TABLE.OLD=` across a lone `DROP`.
+
+## The first fix, which was not enough
+
+It is in 10173b19, with the tests that are named below. Once a value would be left out, the merge reads the base and the side that dropped the column. A kept column counts as gained if:
 
 | It has | As after | A new row clashes |
 |---|---|---|

@@ -46,6 +46,10 @@ func TestAnotherCharacterSetMergesWithOtherChangesOfItsColumns(t *testing.T) {
 			one:   append(convert, "UPDATE t SET name = '東京'"),
 			other: steps(alter("MODIFY name VARCHAR(9)"), "INSERT INTO t VALUES (2, 'Österreic', NULL, '')"), rows: "1,東京,path,é; 2,Österreic,NULL,",
 		},
+		"a new column": {
+			one: convert, other: steps(alter("ADD tag VARCHAR(5)"), "UPDATE t SET tag = 'Öl'", "INSERT INTO t (id, tag) VALUES (2, 'ß')"),
+			rows: "1,äb,path,é,Öl; 2,NULL,NULL,NULL,ß",
+		},
 		"prefixes":                  {one: convert, other: steps(alter("ADD KEY (name(2)), ADD UNIQUE (note(3))")), rows: "1,äb,path,é"},
 		"a prefix beside a delete":  {one: append(convert, found), other: steps(alter("ADD UNIQUE (name(1))")), rows: ""},
 		"members that become equal": {one: convert, other: steps(alter("MODIFY kind ENUM('road', 'path', 'ROAD')")), clash: "the type of column kind"},
@@ -61,4 +65,26 @@ func TestNewRowsMergeOnceTheirBranchHasARequiredColumnToo(t *testing.T) {
 		"at once":  {one: steps(atOnce, inSteps[1]), other: steps(insert, atOnce, own), rows: merged},
 		"in steps": {one: inSteps, other: slices.Concat(steps(insert), inSteps, steps(own)), rows: merged},
 	})
+}
+
+func TestANewColumnFollowsTheOtherSidesConversion(t *testing.T) {
+	server := compattest.Ours(t)
+	base := steps("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(5)) COLLATE latin1_bin", "INSERT INTO t VALUES (1, 'a')")
+	added := steps(alter("ADD tag VARCHAR(5), ADD code VARCHAR(5) COLLATE ascii_bin"), "UPDATE t SET tag = 'é', code = 'x'")
+	for change, want := range map[string]string{
+		"CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_general_ci": "é,utf8mb4_general_ci,ascii_bin",
+		"COLLATE utf8mb4_general_ci":                                  "é,latin1_bin,ascii_bin",
+	} {
+		for _, sides := range [][2][]string{{steps(alter(change)), added}, {added, steps(alter(change))}} {
+			conn := migratedAndEdited(t, server, base, sides[0], sides[1]...)
+			conn.Must(t, "CALL dolt_merge('edit')")
+			assert.Equal(t, want, conn.Ask("SELECT tag, COLLATION(tag), COLLATION(code) FROM t"))
+		}
+	}
+}
+
+func TestAPreviewShowsThatBothSidesChangedTheCollationOfTheDatabase(t *testing.T) {
+	conn := migratedAndEdited(t, compattest.Ours(t), pairs, steps("ALTER DATABASE COLLATE latin1_bin"), "ALTER DATABASE COLLATE utf8mb4_general_ci")
+	assert.Equal(t, "__DATABASE__,NULL,1", conn.Ask("SELECT * FROM dolt_preview_merge_conflicts_summary('main', 'edit')"))
+	assert.Contains(t, conn.Ask("CALL dolt_merge('edit')"), "the database's collation")
 }

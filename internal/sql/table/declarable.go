@@ -2,6 +2,8 @@ package table
 
 import (
 	"cmp"
+	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -48,7 +50,7 @@ func CheckDefinition(ctx *sql.Context, next *layout.Layout, earlier ...*layout.L
 	return err
 }
 
-func faultsOf(l *layout.Layout) func(yield func(fault, error) bool) {
+func faultsOf(l *layout.Layout) iter.Seq2[fault, error] {
 	return func(yield func(fault, error) bool) {
 		for i := range l.Columns {
 			if rule, err := columnFault(&l.Columns[i]); err != nil && !yield(fault{l.Columns[i].Tag, rule}, err) {
@@ -57,7 +59,8 @@ func faultsOf(l *layout.Layout) func(yield func(fault, error) bool) {
 		}
 		for _, index := range l.Indexes {
 			for part, at := range index.Declared {
-				if rule, err := indexFault(index, part, &l.Columns[at]); err != nil && !yield(fault{l.Columns[at].Tag, rule}, err) {
+				rule, err := indexFault(index, part, &l.Columns[at])
+				if err != nil && !yield(fault{l.Columns[at].Tag, rule}, fmt.Errorf("index %s: %w", index.Name, err)) {
 					return
 				}
 			}

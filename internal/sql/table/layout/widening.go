@@ -75,7 +75,7 @@ func membersBeyond(of, other membered) []string {
 // Recollated gives a column as CONVERT TO CHARACTER SET would leave it, with the collation of another. It gives the column
 // itself unless both have characters and that succeeds.
 func (c *Column) Recollated(like *Column) *Column {
-	own, wanted := c.characterCollation(), like.characterCollation()
+	own, wanted := c.CharacterCollation(), like.CharacterCollation()
 	if own == wanted || own == sql.Collation_Unspecified || wanted == sql.Collation_Unspecified {
 		return c
 	}
@@ -88,8 +88,8 @@ func (c *Column) Recollated(like *Column) *Column {
 	return &converted
 }
 
-// characterCollation is unspecified except for a text, an ENUM or a SET.
-func (c *Column) characterCollation() sql.CollationID {
+// CharacterCollation is unspecified except for a text, an ENUM or a SET.
+func (c *Column) CharacterCollation() sql.CollationID {
 	if typ, ok := c.Codec.Type.(sql.TypeWithCollation); ok && typ.Collation() != sql.Collation_binary {
 		return typ.Collation()
 	}
@@ -99,9 +99,9 @@ func (c *Column) characterCollation() sql.CollationID {
 // JoinWidenings gives the column whose type serves for two widenings of base: the wider one, or ours with the members
 // of both. One of them may also have changed its collation.
 func JoinWidenings(base, ours, theirs *Column) (_ serial.Column, ok bool) {
-	if was := base.characterCollation(); ours.characterCollation() == was {
+	if was := base.CharacterCollation(); ours.CharacterCollation() == was {
 		ours = ours.Recollated(theirs)
-	} else if theirs.characterCollation() == was {
+	} else if theirs.CharacterCollation() == was {
 		theirs = theirs.Recollated(ours)
 	}
 	base = base.Recollated(ours)

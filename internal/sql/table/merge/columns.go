@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -33,13 +35,36 @@ func (s *schemaMerger) mergeColumns() (columns []serial.Column, _ error) {
 		}
 	}
 	for _, tag := range s.mergedOrder() {
-		column, err := s.versionsOf(tag).merge()
+		v := s.versionsOf(tag)
+		if v.theirs == nil {
+			v.ours = s.convertedBy(s.theirs, v.ours)
+		} else if v.ours == nil {
+			v.theirs = s.convertedBy(s.ours, v.theirs)
+		}
+		column, err := v.merge()
 		if err != nil {
 			return nil, err
 		}
 		columns = append(columns, column)
 	}
 	return columns, nil
+}
+
+// convertedBy takes a new column of one side. If the other has converted the table to another collation, so does the
+// merge with that column, which would have had it whichever came first.
+func (s *schemaMerger) convertedBy(other *layout.Layout, added *layout.Column) *layout.Column {
+	converted := added
+	for i := range s.base.Columns {
+		was, is := &s.base.Columns[i], columnWith(other, s.base.Columns[i].Tag)
+		switch {
+		case is == nil || is.CharacterCollation() == sql.Collation_Unspecified:
+		case is.CharacterCollation() != other.Collation():
+			return added
+		case was.CharacterCollation() != other.Collation() && added.CharacterCollation() == s.base.Collation():
+			converted = added.Recollated(is)
+		}
+	}
+	return converted
 }
 
 // isRedefined passes over formulas, whose text follows the names of other columns.

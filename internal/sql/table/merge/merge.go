@@ -132,7 +132,9 @@ func (m *merger) merge(ctx *sql.Context) error {
 	var collationOK bool
 	m.root.Collation, collationOK = threeWay(m.base.Collation, m.ours.Collation, m.theirs.Collation)
 	if !collationOK {
-		return m.clash("both sides changed the database's collation")
+		const reason = "both sides changed the database's collation"
+		m.trial.noteTable(wholeDatabase, reason)
+		return m.clash(reason)
 	}
 	var changed, added []string
 	for difference, err := range tree.Diff(ctx, m.root.TablesOf(m.base), m.root.TablesOf(m.theirs)) {

@@ -48,3 +48,25 @@ func TestAMergeAcrossOneSidesMigrationReadsOnlyTheChangedRows(t *testing.T) {
 		assert.Less(t, chunks.reads.Load(), int64(30))
 	}
 }
+
+// BenchmarkAMergeOfAWideTable takes as many cells across an added column, however wide the table is.
+func BenchmarkAMergeOfAWideTable(b *testing.B) {
+	const cells = 150_000
+	for _, width := range []int{300, 3000} {
+		b.Run(fmt.Sprint(width, " columns"), func(b *testing.B) {
+			f, definition, rows := tabletest.New(b), "id INT PRIMARY KEY", make([]string, cells/width)
+			for i := range width {
+				definition += fmt.Sprintf(", c%d TINYINT DEFAULT 1", i)
+			}
+			for i := range rows {
+				rows[i] = fmt.Sprintf("(%d)", i)
+			}
+			base := f.Commit(chunk.Addr{}, "CREATE TABLE t ("+definition+")", "INSERT INTO t (id) VALUES "+strings.Join(rows, ","))
+			migrated, edited := f.Commit(base, "ALTER TABLE t ADD w INT DEFAULT 2 FIRST"), f.Commit(base, "UPDATE t SET c0 = 2")
+			for b.Loop() {
+				_, err := RowChanges{}.Merge(f.Open(base).Ctx, f.Store, MergeBranches, base, migrated, edited)
+				require.NoError(b, err)
+			}
+		})
+	}
+}

@@ -24,6 +24,9 @@ type Violations map[string]map[string]brokenRow
 // wholeTable is the key for a constraint that is tested only once all rows are merged.
 const wholeTable = ""
 
+// wholeDatabase stands for a table, where a clash is of none.
+const wholeDatabase = "__DATABASE__"
+
 type brokenRow struct {
 	// layout is that of the key.
 	layout *layout.Layout

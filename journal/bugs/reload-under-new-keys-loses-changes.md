@@ -1,0 +1,16 @@
+# Changes are lost or misdirected after a reload under other keys
+
+- **Grade:** 1
+- **State:** fixed
+
+**Found by** an independent, model-run test as a lead, and by the random test of the same steps.
+
+**How it showed.** Main loaded a table again with other keys. A branch's delete was lost, and its new child row referred to another parent. An edit was lost if the row that now had its key happened to look like its result.
+
+**Cause.** Equal rows on both sides, or none on both, passed for one change before the reload was considered. Foreign keys were only searched for orphans.
+
+**Fix.** If one side has replaced the table, both cases clash. A new reference clashes unless the parent's row is as it was; naming the child in `--ours=` or `--theirs=` keeps it.
+
+**Test.** `TestADeleteIsNotLostToAReloadUnderOtherKeys`, `TestAnEditIsNotLostToAnotherRowThatLooksLikeItsResult` and `TestAReferenceDoesNotPassToAnotherParentOfAReloadedTable`.
+
+**Cost.** A change that the reload already has needs a winner. If both sides have renumbered the rows, one that only one side loaded is still taken for a new row. A reference is not compared if its table or a column of the key was renamed too.
