@@ -9,7 +9,8 @@
 
 **Cause.** A row was tested only if the two layouts differed, though the merge had changed it.
 
-**Fix.** Each row that is not byte for byte a side's own is tested.
+**Fix.** A column that was added again is now another column, so the layouts differ and each row is tested. The code that
+rewrote such a row within one layout is gone.
 
 **Test.** `TestARowIsCheckedBesideAColumnThatWasAddedAgain`.
 

@@ -35,7 +35,7 @@ var declarations = []struct{ types, attributes, clauses []string }{
 			"CONVERT TO CHARACTER SET utf8mb4", "CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_general_ci"),
 	},
 	{
-		steps("POINT NOT NULL SRID 0", "GEOMETRY NOT NULL SRID 0", "GEOMETRY SRID 0", "GEOMETRY NOT NULL", "BLOB NOT NULL"),
+		steps("POINT NOT NULL SRID 0", "GEOMETRY NOT NULL SRID 0", "GEOMETRY SRID 0", "MULTIPOINT NOT NULL", "BLOB NOT NULL"),
 		steps("COMMENT 'where'"), steps("ADD SPATIAL KEY (c)", "ADD KEY (c(9))", "ADD KEY (c)"),
 	},
 }

@@ -266,10 +266,11 @@ func TestAnEditIsPickedIntoAColumnThatCameTheSameWay(t *testing.T) {
 
 func TestAWinnerSettlesAnEditOfAColumnThatWasAddedAgain(t *testing.T) {
 	server := compattest.Ours(t)
-	for winner, want := range map[string]string{"--ours": "NULL", "--theirs": "old column"} {
+	for winner, want := range map[string]string{"'--ours'": "NULL", "'--theirs', '--column=t.note=note'": "old column"} {
 		conn := server.Fresh(t)
-		conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", dropNote, addNote, "USE `db/edit`", editNote,
-			"USE db", fmt.Sprintf("CALL dolt_merge('edit', '%s')", winner)))...)
+		conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", dropNote, addNote, "USE `db/edit`", editNote, "USE db"))...)
+		assert.Contains(t, conn.Ask("CALL dolt_merge('edit', '--theirs')"), replaced)
+		conn.Must(t, fmt.Sprintf("CALL dolt_merge('edit', %s)", winner))
 		assert.Equal(t, want, conn.Ask("SELECT note FROM t WHERE id = 1"))
 	}
 }

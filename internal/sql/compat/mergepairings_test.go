@@ -221,7 +221,7 @@ func TestTheMigratedSideCannotWinAwayANewRowThatItNeverHad(t *testing.T) {
 	for _, way := range [][2]string{{"USE db", "CALL dolt_merge('edit', '--ours'"}, {"USE `db/edit`", "CALL dolt_merge('main', '--theirs'"}} {
 		conn := migratedAndEdited(t, server, pairs, steps("ALTER TABLE t DROP b", "ALTER TABLE t ADD b INT"), newPair)
 		conn.Must(t, way[0])
-		assert.Contains(t, conn.Ask(way[1]+")"), "let the side with the row win", way)
+		assert.Contains(t, conn.Ask(way[1]+")"), "'--column=t.b=b'", way)
 
 		conn = migratedAndEdited(t, server, pairs, bMovedToC, newPair)
 		conn.Must(t, way[0])

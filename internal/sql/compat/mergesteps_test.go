@@ -112,7 +112,7 @@ func TestNoEditIsLostInAColumnThatBothSidesAddedWithAnUnknownStart(t *testing.T)
 
 func TestNoChangeCrossesAKeyThatWasReplaced(t *testing.T) {
 	server := compattest.Ours(t)
-	const refused = "one side replaced id"
+	const refused = "dropped or replaced id"
 	for key, replace := range map[string][]string{
 		"PRIMARY KEY":     steps(alter("DROP PRIMARY KEY, DROP id, ADD PRIMARY KEY (n)")),
 		"NOT NULL UNIQUE": steps(alter("DROP id"), alter("MODIFY n INT NOT NULL UNIQUE")),
@@ -191,4 +191,13 @@ func TestARowIsCheckedBesideAColumnThatWasAddedAgain(t *testing.T) {
 	forked{
 		one: append(steps(alter("DROP CHECK fits"), alter("DROP seats")), added...), other: steps("UPDATE t SET booked = 50"), clash: "Check constraint",
 	}.checkByEachRoute(t, compattest.Ours(t), "CREATE TABLE t (id INT PRIMARY KEY, booked INT)", added[0], added[1], "INSERT INTO t VALUES (1, 0, 60)")
+}
+
+func TestASquashTellsOfAColumnThatWasAddedAgainBesideOurMigration(t *testing.T) {
+	for _, how := range []string{"--no-ff", "--squash"} {
+		conn := migratedAndEdited(t, compattest.Ours(t), append(pairs[:2:2], "CALL dolt_branch('old')", "INSERT INTO `db/old`.t VALUES (3, 50, 60)"),
+			steps(alter("ADD KEY (a)")), dropB, alter("ADD b INT"))
+		conn.Must(t, "CALL dolt_merge('edit', '"+how+"', "+bIsGone+")")
+		assert.Contains(t, conn.Ask("CALL dolt_merge('old')"), "'--column=t.b=b'", how)
+	}
 }

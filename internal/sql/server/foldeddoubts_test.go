@@ -214,7 +214,7 @@ func TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond(t *testi
 			assert.Contains(t, c.ask("CALL "+call), "give '--column=t.w=w'", "%s: %s", name, call)
 		}
 		c.must("CALL dolt_branch('other', 'edit~')", "UPDATE `db/other`.t SET v = 11 WHERE id = 1", "CALL dolt_merge('other')")
-		c.must("CALL dolt_merge('edit', '--theirs')")
+		c.must("CALL dolt_merge('edit', '--theirs', '--column=t.w=w')")
 		c.expect("SELECT w FROM t WHERE id = 1", "1")
 	}
 }

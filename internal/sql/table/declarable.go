@@ -101,9 +101,10 @@ func indexFault(index *layout.Index, part int, c *layout.Column) (rule string, _
 		prefix = int64(index.PrefixLengths[part])
 	}
 	text, isText := typ.(sql.StringType)
+	_, isShape := typ.(sql.SpatialColumnType)
 	switch {
 	case c.SystemHidden || index.FullText || index.Vector:
-	case index.Spatial && !types.IsGeometry(typ):
+	case index.Spatial && !isShape:
 		return "spatial type", sql.ErrBadSpatialIdxCol.New()
 	case index.Spatial && c.Nullable:
 		return "spatial NULL", sql.ErrNullableSpatialIdx.New()

@@ -29,11 +29,11 @@ func hasVaryingDefault(c *layout.Column) bool {
 // isRequired picks the columns that an INSERT must give. An ENUM is one too: its first member is no default that anyone chose.
 func isRequired(c *layout.Column) bool { return c.Default == "" && !c.Nullable && !c.Generated }
 
-// startLayout gives the columns that a side has added, or added again, the defaults that they had then. It lists those of
+// startLayout gives the columns that a side has added the defaults that they had then. It lists those of
 // which that is not known, or no longer suits the table. They start as NULL.
 func (r *rowMerger) startLayout(ctx *sql.Context, l *layout.Layout, k kinship) (_ *layout.Layout, unknown []int, _ error) {
 	for i, life := range k.columns {
-		if c := &l.Columns[i]; !life.born || !k.isGained(i) || c.Generated || life.start == startOf(c) {
+		if c := &l.Columns[i]; !life.born || k.sources[i] >= 0 || c.Generated || life.start == startOf(c) {
 			continue
 		}
 		earlier, err := withStart(l, i, life.start)

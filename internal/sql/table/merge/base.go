@@ -17,44 +17,8 @@ import (
 // errRewritten is about a base that cannot take what both sides have done.
 const errRewritten rowClash = "both sides rewrote it"
 
-// joinReplacements takes the columns that both sides have dropped and added again for one new column each. It lists those
-// of the base that must lose their values for that, since a value that a side has written anew may look untouched.
-func (t *trio) joinReplacements() (stale []int) {
-	isAlike := t.ours.Layout.ID == t.theirs.Layout.ID
-	for _, at := range slices.Clone(t.byUs.replaced) {
-		source := t.byUs.sources[at]
-		if !t.byThem.replaces(source) {
-			continue
-		}
-		column := t.base.Layout.Columns[source]
-		for _, k := range []*kinship{&t.byUs, &t.byThem} {
-			own := slices.Index(k.sources, source)
-			k.replaced = slices.DeleteFunc(k.replaced, func(at int) bool { return at == own })
-			if isAlike {
-				k.sources[own] = -1
-			}
-		}
-		if !isAlike && !column.Generated {
-			stale = append(stale, source)
-		}
-	}
-	return stale
-}
-
-// prepareBase takes the result of joinReplacements.
-func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
-	if stale != nil {
-		r.standIn = findStandIn(r.base, r.ours, r.theirs)
-		hidden := r.newHiddenEdits(stale, nil)
-		err = r.rewriteBase(ctx, r.base.Layout, func(to *coding.Coder, row layout.Row) (layout.Row, error) {
-			cleared, err := withDefaults(ctx, to, row, stale)
-			if err != nil {
-				return cleared, err
-			}
-			return hidden.review(ctx, to, row, cleared)
-		})
-	}
-	if err == nil && r.theirs.Layout.ID != r.base.Layout.ID {
+func (r *rowMerger) prepareBase(ctx *sql.Context) (err error) {
+	if r.theirs.Layout.ID != r.base.Layout.ID {
 		err = r.migrateBase(ctx)
 	}
 	if err == nil && r.bothPassed {

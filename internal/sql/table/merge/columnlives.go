@@ -42,10 +42,6 @@ type columnLife struct {
 	bornInto *table.Contents
 	// again counts the columns of its name that were born on the way before it.
 	again int
-	// folded says that only a commit's message tells of its birth.
-	folded bool
-	// cause is the leg of its birth, without origins.
-	cause Leg
 }
 
 type buriedColumn struct {
@@ -210,7 +206,7 @@ func (l *columnLives) become(later *table.Contents, sources []int, leg Leg) {
 // birthOf gives the life that a column begins, if it is new.
 func (l *columnLives) birthOf(column *layout.Column, leg Leg) columnLife {
 	life := newColumnLife(column, true)
-	life.cause, life.bornInto = Leg{Step: leg.Step, Undoes: leg.Undoes}, l.table
+	life.bornInto = l.table
 	for _, o := range leg.passingNames {
 		if o.Kind == WasCalled && strings.EqualFold(o.Column, column.Name) {
 			life.names = slices.Insert(life.names, len(life.names)-1, o.Text)
@@ -219,13 +215,11 @@ func (l *columnLives) birthOf(column *layout.Column, leg Leg) columnLife {
 	for _, o := range leg.Origins {
 		switch {
 		case !strings.EqualFold(o.Column, column.Name):
-		case o.Kind == AddedAgain:
-			life.folded = true
 		case o.Kind == Began:
 			life.start = o.Text
 		case o.Kind == bornElsewhere:
 			life.tag, life.names, life.again = o.life.tag, o.life.names, o.life.again
-			life.first, life.folded, life.cause = o.life.first, o.life.folded, o.life.cause
+			life.first = o.life.first
 		}
 	}
 	for _, b := range l.buried {

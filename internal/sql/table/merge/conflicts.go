@@ -73,9 +73,6 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row) (ours, won
 		return ours, won, err
 	}
 	ours, identified, err := r.findOurs(ctx, base, theirs)
-	if err == nil {
-		base, theirs, err = r.withoutOldValues(ctx, base, theirs)
-	}
 	if err != nil {
 		return ours, won, err
 	}
@@ -87,7 +84,7 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row) (ours, won
 		err = r.checkWinnable(ctx, loser, base, lost)
 	}
 	if err == nil && !base.Exists() && !won.Exists() {
-		if err = r.refuseValuesIn(ctx, slices.Concat(r.byUs.emptied, r.byUs.replaced), base, lost, won, ""); isConflict(err) {
+		if err = r.refuseValuesIn(ctx, r.byUs.emptied, base, lost, won); isConflict(err) {
 			err = errDoubtedNewRow
 		} else if err == nil { // the winner has never had the row, so it has no say in whether that stays
 			err = r.refuseLostValues(ctx, r.lost, base, added)

@@ -32,7 +32,7 @@ func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coding.Coder, bas
 		if same, err := coder.Same(ctx, i, base, theirs); err != nil {
 			return err
 		} else if !same && !column.Generated && sameColumn(r.theirs.Layout, i, r.ours.Layout) < 0 {
-			return rowClash("one side changed " + column.Name + " and the other dropped that column" + r.advice[column.Tag])
+			return rowClash("one side changed " + column.Name + " and the other dropped that column" + r.sequelOfDrop(&column))
 		}
 	}
 	return nil
@@ -138,24 +138,21 @@ func modified(ctx *sql.Context, value any, from, to *layout.Column) (any, error)
 	return value, err
 }
 
-// refuseOldValues takes a row's versions in our layout. Neither side may give a value to a column that the other has replaced.
+// refuseOldValues takes a row's versions in our layout. Neither side may give a value to a column that the other has emptied.
 func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) error {
-	const replaced = "dropped that column and added one of the same name"
-	const emptied = "emptied that column in one commit, which may have dropped it and added it again, or may have brought back an earlier one"
 	var emptiedByThem []int
 	for _, at := range r.byThem.emptied {
-		if own := sameColumn(r.theirs.Layout, at, r.ours.Layout); own >= 0 && !slices.Contains(r.byUs.replaced, own) {
+		if own := sameColumn(r.theirs.Layout, at, r.ours.Layout); own >= 0 {
 			emptiedByThem = append(emptiedByThem, own)
 		}
 	}
 	return cmp.Or(
-		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.replaced, base, theirs, ours, replaced)),
-		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.emptied, base, theirs, ours, emptied)),
-		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, emptiedByThem, base, ours, theirs, emptied)))
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.emptied, base, theirs, ours)),
+		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, emptiedByThem, base, ours, theirs)))
 }
 
 // refuseValuesIn refuses an edit that gives some columns a value which the other side's row lacks.
-func (r *rowMerger) refuseValuesIn(ctx *sql.Context, columns []int, base, edited, other layout.Row, othersDeed string) (err error) {
+func (r *rowMerger) refuseValuesIn(ctx *sql.Context, columns []int, base, edited, other layout.Row) (err error) {
 	if len(columns) == 0 || !edited.Exists() || table.SameRow(other, edited) {
 		return nil
 	}
@@ -172,45 +169,11 @@ func (r *rowMerger) refuseValuesIn(ctx *sql.Context, columns []int, base, edited
 		if err != nil {
 			return err
 		} else if column := &r.ours.Layout.Columns[i]; !kept {
-			return rowClash("one side set " + column.Name + ", and the other " + othersDeed + r.advice[column.Tag])
+			return rowClash("one side set " + column.Name + ", and the other emptied that column in one commit, which may have dropped it " +
+				"and added it again, or may have brought back an earlier one" + r.advice[column.Tag])
 		}
 	}
 	return nil
-}
-
-// withoutOldValues takes a change of theirs in our layout. A column that ours has replaced gets the value that it began
-// with, in the row of base, and in theirs unless they have changed it. So only what ours wrote there looks like an edit.
-func (r *rowMerger) withoutOldValues(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	if len(r.byUs.replaced) == 0 || !base.Exists() || r.ours.Layout.Keyless && r.standIn == nil {
-		return base, theirs, nil
-	}
-	var kept []int
-	for _, i := range r.byUs.replaced {
-		if !theirs.Exists() {
-			break
-		}
-		if same, err := r.writer.Coder.Same(ctx, i, base, theirs); err != nil {
-			return base, theirs, err
-		} else if same {
-			kept = append(kept, i)
-		}
-	}
-	if base, err = withDefaults(ctx, r.start, base, r.byUs.replaced); err != nil || kept == nil {
-		return base, theirs, err
-	}
-	begun, err := r.start.Decode(ctx, base)
-	if err != nil {
-		return base, theirs, err
-	}
-	values, err := r.start.Decode(ctx, theirs)
-	if err != nil {
-		return base, theirs, err
-	}
-	for _, i := range kept {
-		values[i] = begun[i]
-	}
-	theirs, err = recomputed(ctx, r.start, values, nil, kept)
-	return base, theirs, err
 }
 
 // withDefaults gives a row as it would be if the columns at some positions had been added to it.
@@ -219,17 +182,12 @@ func withDefaults(ctx *sql.Context, coder *coding.Coder, row layout.Row, positio
 	if err != nil {
 		return row, err
 	}
-	return recomputed(ctx, coder, values, positions, nil)
-}
-
-// recomputed encodes a row once the fresh columns have their defaults, and the formulas follow those and the changed ones.
-func recomputed(ctx *sql.Context, coder *coding.Coder, values sql.Row, fresh, changed []int) (layout.Row, error) {
-	outdated, err := coder.Outdated(ctx, fresh, changed)
+	outdated, err := coder.Outdated(ctx, positions, nil)
 	if err == nil {
 		err = coder.Compute(ctx, values, outdated)
 	}
 	if err != nil {
-		return layout.Row{}, err
+		return row, err
 	}
 	return coder.EncodeUnchecked(ctx, values, layout.Row{})
 }

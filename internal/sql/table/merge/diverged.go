@@ -34,12 +34,12 @@ type migration struct {
 	obstacle error
 }
 
-// merge takes the trio as it is stored, and the result of joinReplacements.
-func (d *divergence) merge(ctx *sql.Context, stored trio, stale []int) error {
+// merge takes the trio as it is stored.
+func (d *divergence) merge(ctx *sql.Context, stored trio) error {
 	if d.swapped { // the order of the new columns is the caller's
 		d.swapSides()
 	}
-	if err := cmp.Or(d.refuseUnmergeable(ctx), d.refuseDoubts(stale)); err != nil {
+	if err := cmp.Or(d.refuseUnmergeable(ctx), d.refuseDoubts()); err != nil {
 		return err
 	} else if err := d.mergeSchemas(ctx); err != nil {
 		return err
@@ -57,7 +57,7 @@ func (d *divergence) merge(ctx *sql.Context, stored trio, stale []int) error {
 	}
 	clashes := len(d.clashes)
 	if err == nil {
-		err = d.mergeRows(ctx, nil)
+		err = d.mergeRows(ctx)
 	}
 	if err != nil || len(d.clashes) > clashes || d.preview != nil {
 		return err
@@ -76,7 +76,7 @@ func (d *divergence) merge(ctx *sql.Context, stored trio, stale []int) error {
 }
 
 // refuseDoubts leaves only sides of whose columns it is certain which each one is.
-func (d *divergence) refuseDoubts(stale []int) error {
+func (d *divergence) refuseDoubts() error {
 	base := d.base.Layout
 	for k, side := range d.sides {
 		if k.sources == nil || k.passed || k.displaced {
@@ -84,13 +84,16 @@ func (d *divergence) refuseDoubts(stale []int) error {
 		} else if !canMigrate(base, side.Layout) {
 			return inconvertible(base, side.Layout)
 		}
-		for _, at := range slices.Concat(k.replaced, k.emptied) {
-			old := &base.Columns[k.sources[at]]
+		inDoubt := slices.DeleteFunc(k.lost(base), func(source int) bool {
+			return slices.Contains(d.lostByBoth(), source) || !slices.Contains(k.replaced, side.Layout.ColumnByName(base.Columns[source].Name))
+		})
+		for _, at := range k.emptied {
+			inDoubt = append(inDoubt, k.sources[at])
+		}
+		if len(inDoubt) > 0 {
+			old := &base.Columns[inDoubt[0]]
 			return disagreement("one has another column, or may have, in the place of %s%s", old.Name, d.advice[old.Tag])
 		}
-	}
-	if len(stale) > 0 {
-		return disagreement("each has another column in the place of %s", base.Columns[stale[0]].Name)
 	}
 	return nil
 }
@@ -408,7 +411,7 @@ func (d *divergence) reviewedBase(ctx *sql.Context, hidden hiddenEdits, common *
 	})
 }
 
-// carriedOver gives the kinship of a side once it and the base have other layouts. It must have no replaced or emptied column.
+// carriedOver gives the kinship of a side once it and the base have other layouts. It must have no emptied column.
 func (k *kinship) carriedOver(base, side, newBase, newSide *layout.Layout) (next kinship) {
 	for i := range newSide.Columns {
 		var life columnLife

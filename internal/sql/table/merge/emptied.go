@@ -12,7 +12,7 @@ import (
 // A merge visits the rows that theirs has changed. If theirs may have dropped a column and added it again, the rows that
 // only ours has changed can clash too.
 
-// errDoubtedNewRow denies the win to the side that has emptied or replaced a column. It has never had the row, let alone
+// errDoubtedNewRow denies the win to the side that has emptied a column. It has never had the row, let alone
 // deleted it.
 const errDoubtedNewRow rowClash = "one side added it with a value in a column that the other may have dropped and added again; " +
 	"clear that value, or let the side with the row win"
@@ -109,7 +109,7 @@ func (r *rowMerger) settleOldValue(ctx *sql.Context, row doubtedRow, visit func(
 	if winner != 0 && !row.base.Exists() {
 		err = errDoubtedNewRow
 	} else if winner != 0 {
-		_, theirs, err = r.withoutOldValues(ctx, row.restated, row.restated)
+		theirs, err = row.restated, nil
 	}
 	if err == nil && theirs.Exists() && (!r.ours.Layout.Keyless || r.standIn != nil) {
 		theirs, err = r.mixOrTake(ctx, theirs, row.ours, theirs)

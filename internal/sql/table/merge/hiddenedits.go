@@ -86,7 +86,7 @@ func (h hiddenEdits) reviewCell(ctx *sql.Context, row layout.Row, start cell, id
 	for _, gone := range h.gone {
 		lost := cell{from, gone, row}
 		mayHide, err := !lost.isNull() || !start.isNull(), error(nil)
-		if source >= 0 && !slices.Contains(h.gone, source) { // which is not new
+		if source >= 0 { // which is not new
 			if mayHide, err = h.editedBeforeLoss(ctx, k, row, gone, source); err == nil && !mayHide && !lost.isNull() {
 				mayHide, err = h.mayMissCopy(ctx, k.lastWith[lost.column().Tag], lost, other)
 			}

@@ -63,27 +63,7 @@ func (t *trio) relate(ctx *sql.Context, base, ours, theirs named) error {
 	var ourErr, theirErr error
 	t.byUs, ourErr = t.branches.ToOurs.relateForMerge(ctx, t.root.Store, base, ours)
 	t.byThem, theirErr = t.branches.ToTheirs.relateForMerge(ctx, t.root.Store, base, theirs)
-	if err := cmp.Or(ourErr, theirErr); err != nil {
-		return err
-	}
-	t.byUs.replaced, t.byThem.replaced = heededReplacements(t.ours, t.byUs, t.byThem), heededReplacements(t.theirs, t.byThem, t.byUs)
-	return nil
-}
-
-// heededReplacements leaves out generated columns, and a folded replacement if the other side has replaced that column too.
-// The two are then likely one, with whatever followed it, so their values are not those of two separate starts.
-func heededReplacements(side *table.Contents, own, other kinship) (positions []int) {
-	for _, at := range own.replaced {
-		if !side.Layout.Columns[at].Generated && (!own.columns[at].folded || !other.replaces(own.sources[at])) {
-			positions = append(positions, at)
-		}
-	}
-	return positions
-}
-
-// replaces takes a position in the base.
-func (k *kinship) replaces(source int) bool {
-	return slices.ContainsFunc(k.replaced, func(at int) bool { return k.sources[at] == source })
+	return cmp.Or(ourErr, theirErr)
 }
 
 // retag gives each column its tag in the base, and each new one a tag that only its namesake on the other side has.

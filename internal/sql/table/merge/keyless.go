@@ -20,7 +20,7 @@ import (
 var errUnpaired = errors.New("both sides changed it, and without a unique key it is not known which new row is its " +
 	"edit; undo the change on the side that is to lose")
 
-const errKeylessDrop rowClash = "one side dropped a column while the other changed the table, which has no unique key to pair its rows by"
+const errKeylessDrop rowClash = "one side dropped a column while the other changed the table, whose rows cannot be paired without a unique key"
 
 // standIn gives the position of the stand-in among the indexes of each side. It is nil if there is none.
 type standIn map[*table.Contents]int

@@ -190,7 +190,7 @@ type kinship struct {
 	// sources has the position in the base of each of the side's columns, or -1, and columns their lives.
 	sources              []int
 	columns, baseColumns []columnLife
-	// replaced lists the side's columns that have no more than the name of their source.
+	// replaced lists the side's columns that have no more than the name of one of the base's. For a merge they have no source.
 	replaced []int
 	// emptied lists those that one commit may have replaced, or else has only set to their defaults or brought back.
 	emptied []int

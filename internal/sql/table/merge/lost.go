@@ -14,17 +14,14 @@ import (
 // that the other side has added or changed there clashes. Rows are never searched for what became of it: only the user
 // knows, and says so by a Pairing.
 
-// isGained takes a position in the side.
-func (k *kinship) isGained(at int) bool { return k.sources[at] < 0 || slices.Contains(k.replaced, at) }
-
 // lost lists the columns of the base that the side has lost, and of which no Pairing has spoken.
 func (k *kinship) lost(base *layout.Layout) (lost []int) {
 	if k.sources == nil {
 		return nil
 	}
 	isSettled := make([]bool, len(base.Columns))
-	for at, source := range k.sources {
-		if !k.isGained(at) {
+	for _, source := range k.sources {
+		if source >= 0 {
 			isSettled[source] = true
 		}
 	}
@@ -38,15 +35,15 @@ func (k *kinship) lost(base *layout.Layout) (lost []int) {
 
 // gained lists the columns of the side that are new, and take values.
 func (k *kinship) gained(side *layout.Layout) (gained []int) {
-	for at := range k.sources {
-		if k.isGained(at) && !side.Columns[at].Generated {
+	for at, source := range k.sources {
+		if source < 0 && !side.Columns[at].Generated {
 			gained = append(gained, at)
 		}
 	}
 	return gained
 }
 
-// refuseNewKeys is for a side that has another column in the place of one that tells rows apart.
+// refuseNewKeys is for a side that has lost a column which tells rows apart.
 func (t *trio) refuseNewKeys() error {
 	l := t.base.Layout
 	key := l.Primary.Declared
@@ -54,9 +51,9 @@ func (t *trio) refuseNewKeys() error {
 		key = l.Indexes[standIn[t.base]].Declared
 	}
 	for k := range t.sides {
-		if at := slices.IndexFunc(key, k.replaces); at >= 0 {
+		if at := slices.IndexFunc(key, func(source int) bool { return k.sources != nil && !slices.Contains(k.sources, source) }); at >= 0 {
 			old := &l.Columns[key[at]]
-			return schemaClash("one side replaced " + old.Name + ", which is in its primary key or stands in for one" + t.advice[old.Tag])
+			return schemaClash("one side dropped or replaced " + old.Name + ", which is in its primary key or stands in for one" + t.advice[old.Tag])
 		}
 	}
 	return nil
@@ -82,11 +79,18 @@ func (r *rowMerger) refuseLostValues(ctx *sql.Context, lost []int, base, theirs 
 			}
 		}
 		if isSet {
-			return rowClash("one side set " + column.Name + ", and the other dropped that column and may have put another in its place" +
-				r.advice[column.Tag])
+			return rowClash("one side set " + column.Name + ", and the other dropped that column" + r.sequelOfDrop(column))
 		}
 	}
 	return nil
+}
+
+// sequelOfDrop ends the text of a clash over a column that ours lacks.
+func (r *rowMerger) sequelOfDrop(lost *layout.Column) string {
+	if slices.Contains(r.gained, r.ours.Layout.ColumnByName(lost.Name)) {
+		return " and added one of the same name" + r.advice[lost.Tag]
+	}
+	return " and may have put another in its place" + r.advice[lost.Tag]
 }
 
 // refuseHollowWin is refuseLostValues for a change that is to win. Its values cannot, if they may belong in a new column.
@@ -94,7 +98,7 @@ func (r *rowMerger) refuseHollowWin(ctx *sql.Context, base, theirs layout.Row) e
 	if r.winner() != Theirs || len(r.gained) == 0 {
 		return nil
 	}
-	return r.refuseLostValues(ctx, slices.DeleteFunc(slices.Clone(r.lost), r.byUs.replaces), base, theirs)
+	return r.refuseLostValues(ctx, r.lost, base, theirs)
 }
 
 // keepsValue takes an edit of theirs and a column, which may be virtual.

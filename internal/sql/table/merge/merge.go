@@ -297,16 +297,15 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 	if clash := cmp.Or(r.refuseUnpaired(), r.refuseNewKeys()); clash != nil {
 		return m.clash("table %s: %v", r.name, clash)
 	}
-	stale := r.joinReplacements()
 	isRetagged, err := r.retag()
 	if err != nil {
 		return err
 	}
 	retagged := r.trio
 	if err = r.chooseSide(ctx); err == nil {
-		err = r.mergeRows(ctx, stale)
+		err = r.mergeRows(ctx)
 	} else if errors.Is(err, errDiverged) {
-		err, isRetagged = (&divergence{rowMerger: r}).merge(ctx, stored, stale), false
+		err, isRetagged = (&divergence{rowMerger: r}).merge(ctx, stored), false
 	}
 	if (errors.Is(err, errInconvertible) || errors.Is(err, errKeylessDrop)) && len(r.advice) > 0 {
 		return m.clash("table %s: %v%s", r.name, err, r.advice[slices.Min(slices.Collect(maps.Keys(r.advice)))])
@@ -339,14 +338,14 @@ func (r *rowMerger) chooseSide(ctx *sql.Context) error {
 	}
 	old := r.base.Layout.ID
 	r.keptAs = cmp.Or(asideByUs, asideByThem)
-	mayBeReshaped := r.theirs.Layout.ID != old || r.byThem.emptied != nil && len(r.byUs.replaced) == 0
-	if asideByThem != "" || asideByUs == "" && (r.ours.Layout.ID == old && mayBeReshaped || len(r.byThem.replaced) > 0) {
+	mayBeReshaped := r.theirs.Layout.ID != old || len(r.byThem.emptied) > 0
+	if asideByThem != "" || asideByUs == "" && r.ours.Layout.ID == old && mayBeReshaped {
 		r.swapSides()
 	}
 	switch {
 	case r.mode == Replay && r.ours.Layout.ID != old:
 		return rowClash("one side changed its schema while the other changed the table")
-	case (r.theirs.Layout.ID == old || r.theirs.Layout.ID == r.ours.Layout.ID) && len(r.byThem.replaced) == 0:
+	case r.theirs.Layout.ID == old || r.theirs.Layout.ID == r.ours.Layout.ID:
 		return nil
 	case r.keptAs != "":
 		return rowClash("one side changed its schema, and the other renamed it to " + r.keptAs + " and began a new one")
@@ -365,7 +364,7 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *table.Cont
 		return m.clash("table %s: the sides have it in the forms of different releases of Dolt", table.FragmentTable)
 	}
 	r := &rowMerger{trio: trio{merger: m, name: table.FragmentTable, nameInFlags: table.FragmentTable, base: base, ours: ours, theirs: theirs}}
-	if err := r.mergeRows(ctx, nil); err != nil {
+	if err := r.mergeRows(ctx); err != nil {
 		return m.clashOrFail(table.FragmentTable, err)
 	}
 	merged, err := m.root.Get(ctx, table.FragmentTable)

@@ -92,7 +92,7 @@ func (m mixedRow) doubts(at int) (byUs, byThem bool) {
 	if m.winner == 0 {
 		return false, false
 	}
-	return slices.Contains(m.byUs.replaced, at) || slices.Contains(m.byUs.emptied, at),
+	return slices.Contains(m.byUs.emptied, at),
 		slices.Contains(m.byThem.emptied, sameColumn(m.ours.Layout, at, m.theirs.Layout))
 }
 

@@ -254,13 +254,10 @@ func (t *broughtTable) columnOrigins() (origins []Origin) {
 			origins = append(origins, Origin{kind, t.name, column.Name, text, life})
 		}
 		source, theirs := old.ColumnByTag(column.Tag), t.theirs.Layout.ColumnByTag(column.Tag)
-		if theirs >= 0 && (takesTheirs || source < 0) {
+		if theirs >= 0 && (takesTheirs || source < 0 || slices.Contains(t.byThem.replaced, theirs)) {
 			source = t.ourColumn(theirs)
 		} else if source >= 0 && t.byUs.sources[source] >= 0 {
 			theirs = slices.Index(t.byThem.sources, t.byUs.sources[source])
-		}
-		if slices.Contains(t.byThem.replaced, theirs) && !slices.Contains(t.byUs.replaced, source) {
-			source = -1
 		}
 		switch {
 		case source < 0 && assumed[i] >= 0:

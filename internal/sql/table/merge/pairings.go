@@ -118,6 +118,8 @@ func (t *trio) sidesInDoubt(p Pairing, areAlike bool) (byUs, byThem bool, _ erro
 		guesses = append(guesses, "")
 		if at := slices.Index(k.sources, source); at >= 0 && source >= 0 {
 			guesses[len(guesses)-1] = side.Layout.Columns[at].Name
+		} else if at := side.Layout.ColumnByName(p.Old); slices.Contains(k.replaced, at) {
+			guesses[len(guesses)-1] = side.Layout.Columns[at].Name
 		}
 	}
 	if byUs == byThem && (!byUs || guesses[0] != guesses[1]) {
@@ -129,12 +131,12 @@ func (t *trio) sidesInDoubt(p Pairing, areAlike bool) (byUs, byThem bool, _ erro
 // surelyKeeps takes a position in the base.
 func (k *kinship) surelyKeeps(source int) bool {
 	at := slices.Index(k.sources, source)
-	return at >= 0 && !k.isGained(at) && !slices.Contains(k.emptied, at) && !k.unsure
+	return at >= 0 && !slices.Contains(k.emptied, at) && !k.unsure
 }
 
 // changesColumns reports whether a side has, or may have, other columns than the base.
 func (k *kinship) changesColumns(base, side *layout.Layout) bool {
-	return !hasSameNames(base, side) || !slices.Equal(k.sources, table.AllColumns(base)) || len(k.replaced) > 0 || k.unsure
+	return !hasSameNames(base, side) || !slices.Equal(k.sources, table.AllColumns(base)) || k.unsure
 }
 
 // heed takes one pairing. If both sides have the new type, no edit is converted, so that type may be narrower.
@@ -186,7 +188,7 @@ func (t *trio) advise() {
 			if t.advice[old.Tag] != "" {
 				continue
 			}
-			t.advice[old.Tag] = t.adviceFor(old, side.Layout, slices.Index(k.sources, source), homes)
+			t.advice[old.Tag] = t.adviceFor(old, side.Layout, homes)
 			if advised++; len(homes) > 0 && advised <= maxAdvised {
 				t.adviceOnMoves += t.advice[old.Tag]
 			}
@@ -194,9 +196,9 @@ func (t *trio) advise() {
 	}
 }
 
-// adviceFor offers the likeliest first: the namesake of a column, unless that is -1, the side's new columns, that it is
+// adviceFor offers the likeliest first: the namesake of a column, the side's new columns, that it is
 // gone, and then the older columns.
-func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, namesake int, gained []int) string {
+func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, gained []int) string {
 	var offers []string
 	offer := func(positions ...int) {
 		for _, at := range positions {
@@ -209,7 +211,7 @@ func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, namesake int, 
 			}
 		}
 	}
-	offer(namesake)
+	offer(side.ColumnByName(old.Name))
 	offer(gained...)
 	offers = append(offers, Pairing{t.nameInFlags, old.Name, ""}.String()+" if it is gone")
 	offer(slices.DeleteFunc(table.AllColumns(side), func(at int) bool { return side.Columns[at].Place.InKey })...)

@@ -56,21 +56,18 @@ func isRoundabout(was, is *columnLife) bool {
 	return slices.ContainsFunc(steps, func(s retyping) bool { return !s.isPlain && (s.mayBeSeveral || len(steps) > 1) })
 }
 
-// relateForMerge is relate, but a column that has changed its type in a roundabout way is replaced. A replacement whose
-// type lacks some of the old values is not even paired, since nothing says how to convert them.
+// relateForMerge is relate, but pairs no column with its replacement. One that has changed its type in a roundabout way is
+// replaced too.
 func (l *Lineage) relateForMerge(ctx *sql.Context, store table.Store, base, side named) (kinship, error) {
 	k, err := l.relate(ctx, store, base, side)
+	namesakes := k.replaced
+	k.replaced = nil
 	for at, source := range k.sources {
-		column := &side.Layout.Columns[at]
-		if source < 0 || column.Generated || !slices.Contains(k.replaced, at) && !isRoundabout(&k.baseColumns[source], &k.columns[at]) {
-			continue
-		}
-		isIt := func(other int) bool { return other == at }
-		if k.replaced = slices.DeleteFunc(k.replaced, isIt); losesValues(&base.Layout.Columns[source], column) {
-			k.sources[at], k.emptied = -1, slices.DeleteFunc(k.emptied, isIt)
-		} else {
-			k.replaced = append(k.replaced, at)
+		if source >= 0 && !side.Layout.Columns[at].Generated &&
+			(slices.Contains(namesakes, at) || isRoundabout(&k.baseColumns[source], &k.columns[at])) {
+			k.sources[at], k.replaced = -1, append(k.replaced, at)
 		}
 	}
+	k.emptied = slices.DeleteFunc(k.emptied, func(at int) bool { return k.sources[at] < 0 })
 	return k, err
 }

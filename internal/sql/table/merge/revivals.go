@@ -77,7 +77,7 @@ func (t *broughtTable) restores(theirs int) bool {
 	case t.byThem.sources == nil:
 		return t.ours.Contents == nil
 	}
-	return t.byThem.sources[theirs] < 0 || slices.Contains(t.byThem.replaced, theirs) || t.takesPlaceOfCopy(theirs)
+	return t.byThem.sources[theirs] < 0 || t.takesPlaceOfCopy(theirs)
 }
 
 func (t *broughtTable) takesPlaceOfCopy(theirs int) bool {

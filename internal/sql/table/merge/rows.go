@@ -72,8 +72,8 @@ func (r *rowMerger) swapSides() {
 	r.swapped = !r.swapped
 }
 
-// mergeRows takes the result of joinReplacements. It returns a rowClash if the table clashes as a whole.
-func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
+// mergeRows returns a rowClash if the table clashes as a whole.
+func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 	m, name, base, ours, theirs := r.merger, r.name, r.base, r.ours, r.theirs
 	if err := r.refuseUnmergeable(ctx); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	if theirs.Layout.ID == base.Layout.ID {
 		r.lost, r.gained = r.byUs.lost(base.Layout), r.byUs.gained(ours.Layout)
 	}
-	if err := r.prepareBase(ctx, stale); err != nil {
+	if err := r.prepareBase(ctx); err != nil {
 		return err
 	}
 	if m.shape != nil {
@@ -173,7 +173,7 @@ func (r *rowMerger) findFew(ctx *sql.Context) error {
 // editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
 // both changes together, so it costs what the smaller does.
 func (r *rowMerger) editLargerChange(ctx *sql.Context) error {
-	if r.ours.Layout.ID != r.base.Layout.ID || r.theirs.Layout.ID != r.base.Layout.ID || len(r.byUs.replaced)+len(r.byUs.emptied) > 0 ||
+	if r.ours.Layout.ID != r.base.Layout.ID || r.theirs.Layout.ID != r.base.Layout.ID || len(r.byUs.emptied) > 0 ||
 		r.keptAs != "" || r.few != nil {
 		return nil
 	}
@@ -349,11 +349,10 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err := cmp.Or(r.refuseOldValues(ctx, base, ours, theirs), r.refuseLostValues(ctx, r.lost, was, is)); err != nil {
 		return ours, merged, err
 	}
-	if base, theirs, err = r.withoutOldValues(ctx, base, theirs); err == nil && !theirs.Exists() && table.SameRow(ours, base) {
-		err = r.refuseDeleteOfHiddenEdit(ctx, was)
-	}
-	if err != nil {
-		return ours, merged, err
+	if !theirs.Exists() && table.SameRow(ours, base) {
+		if err := r.refuseDeleteOfHiddenEdit(ctx, was); err != nil {
+			return ours, merged, err
+		}
 	}
 	r.replayable = r.replayable && table.SameRow(ours, base)
 	replayed := theirs
@@ -375,7 +374,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		merged, err = r.join(ctx, base, ours, theirs)
 		return ours, merged, err
 	}
-	if merged.Exists() && (converted || !table.SameRow(merged, is)) {
+	if converted && merged.Exists() {
 		err = r.check(ctx, merged)
 	}
 	return ours, merged, err

@@ -109,6 +109,6 @@ func (r *rowMerger) mayMergeTrees() bool {
 // definitions do not show that, and only a merge of rows finds the values that must clash otherwise.
 func (k *kinship) isUneventful(base *layout.Layout) bool {
 	return (k.sources == nil || slices.Equal(k.sources, table.AllColumns(base))) &&
-		len(k.replaced)+len(k.emptied)+len(k.stated) == 0 &&
+		len(k.emptied)+len(k.stated) == 0 &&
 		!k.passed && !k.displaced && !k.unsure
 }
