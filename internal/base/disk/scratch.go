@@ -13,6 +13,9 @@ func LacksRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// IsUnusable picks the errors of a disk that is full or hangs. The same work may succeed later, or on another node.
+func IsUnusable(err error) bool { return LacksRoom(err) || errors.Is(err, ErrHung) }
+
 // CheckScratch fails with syscall.ENOSPC unless temporary files in dir may take so many more bytes. They leave a quarter
 // of the disk, up to a size, to the node's data: that covers the store's reserve and a voter's margin, without which
 // neither could make room again. An empty dir is the system's for temporary files.

@@ -42,7 +42,7 @@ func (p place) upload(
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
-	export, err := p.putFiles(ctx, node, at, progress, &done.SentBytes)
+	export, err := p.putFiles(ctx, node, at, last.Files, progress, &done.SentBytes)
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
@@ -103,7 +103,8 @@ func (p place) unusedName(ctx context.Context, position reflog.Position) (string
 // putFiles returns a seed whose files are all whole in the bucket. Nothing that a server lists proves that of an object,
 // so those that the seed shares with earlier ones are read. If one is unsound, a second seed shares only proven ones.
 func (p place) putFiles(
-	ctx context.Context, node *httpapi.Client, at httpapi.Moment, progress func(httpapi.Progress), sentBytes *int64,
+	ctx context.Context, node *httpapi.Client, at httpapi.Moment, last []httpapi.File, progress func(httpapi.Progress),
+	sentBytes *int64,
 ) (export httpapi.Export, err error) {
 	proven := map[string]bool{}
 	seed := func(shared []string) (httpapi.Export, error) {
@@ -116,7 +117,7 @@ func (p place) putFiles(
 	}
 	listed, err := p.namesIn(ctx, filesDir)
 	if err == nil {
-		export, err = seed(listed)
+		export, err = seed(likelyShared(listed, last))
 	}
 	if err != nil {
 		return export, err
@@ -133,6 +134,21 @@ func (p place) putFiles(
 		return export, nil
 	}
 	return seed(slices.Collect(maps.Keys(proven)))
+}
+
+// mostOffered keeps the request for a seed well within a node's limit.
+const mostOffered = 1 << 18
+
+// likelyShared cuts the objects of a path down to those of its last backup, if they are too many to name.
+func likelyShared(objects []string, last []httpapi.File) []string {
+	if len(objects) <= mostOffered {
+		return objects
+	}
+	var shared []string
+	for _, f := range last { // one that is absent is found unsound, and sent
+		shared = append(shared, f.SHA256)
+	}
+	return shared
 }
 
 // isSound is false for a file that cannot be read, too: that costs only its upload.

@@ -175,7 +175,7 @@ func codeOf(err error) codes.Code {
 		errors.Is(err, serial.ErrMalformed), errors.Is(err, serial.ErrUnsupported):
 		return codes.FailedPrecondition
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), errors.Is(err, repo.ErrUnknownOutcome),
-		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), disk.LacksRoom(err):
+		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), disk.IsUnusable(err):
 		return codes.Unavailable
 	}
 	return codes.Internal

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func TestAnArchiveHoldsTheFloorBetweenItsTriesToFillAGap(t *testing.T) {
@@ -39,6 +40,30 @@ func TestAnArchiveHoldsTheFloorBetweenItsTriesToFillAGap(t *testing.T) {
 	_, err = view.Get(t.Context(), unobtainable)
 	require.ErrorIs(t, err, repo.ErrGivenUp)
 	require.NotErrorIs(t, err, repo.ErrStale)
+}
+
+func TestAnArchiveDoesNotTakeASilentKeeperForOneThatHasNothing(t *testing.T) {
+	o := newOrigin(t)
+	writer := newOriginIn(t, o.cluster, 2)
+	givenUp := o.graph.Tree(small).Root
+	writer.setLacking("import", givenUp)
+	writer.set("import", chunk.Addr{}, nil)
+	records, err := writer.store.Records(0, 1<<20)
+	require.NoError(t, err)
+	loss := reflog.Loss{Targets: []chunk.Addr{givenUp}}
+	records = append(records, store.Record{Entry: reflog.BeginEpoch(writer.store.Head(), reflog.NextEpoch(0, time.Now()), loss, time.Now())})
+	archive := &node{origin: o, credentials: o.cluster.Node(t, "archive", status.Relay), store: openStoreAs(t, true, true)}
+	for _, record := range records {
+		require.NoError(t, archive.store.Apply(t.Context(), store.Batch{Record: record, MayLack: true}))
+	}
+	archive.run()
+
+	require.NoError(t, archive.ReclaimFromSource(t.Context(), o.address), "it has answered")
+	cut, err := faultnet.Listen(o.address)
+	require.NoError(t, err)
+	defer cut.Close()
+	cut.Cut()
+	require.Error(t, archive.ReclaimFromSource(t.Context(), cut.Addr()))
 }
 
 // setLacking points a branch at a commit that the origin cannot give.

@@ -47,3 +47,8 @@ func CarryOnly(server *peer.Server, secret ed25519.PrivateKey, record, signedFor
 func (f *Follower) MakeRoom(ctx context.Context) { f.makeRoom(ctx, syscall.ENOSPC) }
 
 func (f *Follower) ShowsFirst(record store.Record) bool { return f.showsFirst(record) }
+
+// ReclaimFromSource asks a keeper that is one of the node's sources.
+func (f *Follower) ReclaimFromSource(ctx context.Context, address string) error {
+	return f.reclaimFromKeepers(ctx, []protocol.Distributor{{Name: "keeper", Address: address}}, []string{address}, 0)
+}

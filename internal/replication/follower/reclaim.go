@@ -99,7 +99,8 @@ func (f *Follower) reclaimProblem(err error) *status.Problem {
 	return nil
 }
 
-// reclaimFromKeepers returns nil once nothing is lacking, or each has given all that it has. The sources have done so already.
+// reclaimFromKeepers returns nil once nothing is lacking, or each has given all that it has. One that is a source is asked again
+// by itself, since among several its failure passes for absence.
 func (f *Follower) reclaimFromKeepers(
 	ctx context.Context, keepers []protocol.Distributor, sources []string, floor reflog.Position,
 ) (failures error) {
@@ -108,10 +109,8 @@ func (f *Follower) reclaimFromKeepers(
 		case keeper.Name == f.opts.Self.Name:
 		case keeper.Address == "":
 			failures = errors.Join(failures, fmt.Errorf("%s has yet to report", keeper.Name))
-		case !f.opts.Discover:
-			if !slices.Contains(sources, keeper.Address) {
-				failures = errors.Join(failures, errKeeperUnasked)
-			}
+		case !f.opts.Discover && !slices.Contains(sources, keeper.Address):
+			failures = errors.Join(failures, errKeeperUnasked)
 		default:
 			if err := f.transfer.Reclaim(ctx, []string{keeper.Address}, floor); errors.Is(err, syscall.ENOSPC) {
 				return err

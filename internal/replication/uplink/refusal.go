@@ -59,7 +59,7 @@ var troubles = []error{repo.ErrUnavailable, store.ErrCorrupt, store.ErrClosed, s
 
 func isTrouble(err error) bool {
 	_, ofSystem := errors.AsType[syscall.Errno](err)
-	return ofSystem || disk.LacksRoom(err) || slices.ContainsFunc(troubles, func(trouble error) bool { return errors.Is(err, trouble) })
+	return ofSystem || disk.IsUnusable(err) || slices.ContainsFunc(troubles, func(trouble error) bool { return errors.Is(err, trouble) })
 }
 
 func refusalOf(err error) *refusal {

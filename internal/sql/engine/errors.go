@@ -57,7 +57,7 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, repo.ErrUnknownOutcome):
 		return as(errnum.DuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again, "+
 			"on this connection, or on this node with @@relaychain_consistency = 'latest'")
-	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), disk.LacksRoom(err):
+	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), disk.IsUnusable(err):
 		return as(errnum.Temporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
 		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")
