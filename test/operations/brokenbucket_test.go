@@ -23,7 +23,10 @@ import (
 
 // breakages each spoil an answer that the bucket has given.
 var breakages = map[string]func(http.ResponseWriter, *httptest.ResponseRecorder){
-	"refused": func(w http.ResponseWriter, _ *httptest.ResponseRecorder) { w.WriteHeader(http.StatusForbidden) },
+	"refused": func(w http.ResponseWriter, _ *httptest.ResponseRecorder) {
+		w.Header().Del("Content-Length")
+		w.WriteHeader(http.StatusForbidden)
+	},
 	"cut in half": func(w http.ResponseWriter, answer *httptest.ResponseRecorder) {
 		w.Header().Set("Content-Length", strconv.Itoa(answer.Body.Len()))
 		sendHalf(w, answer)
