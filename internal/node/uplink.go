@@ -45,8 +45,7 @@ func (i *instance) voterAddresses() (addresses []string) {
 func (i *instance) hostUplinks(cfg config.Node) {
 	host := &uplink.Host{
 		Voter: writableVoter{i.group}, Head: i.store.Head, Format: serial.Format{}, Users: i.users, NewGuest: i.sql.NewGuest,
-		Usage: &i.usage, MaxConnections: cfg.MaxConnections,
-		MaxBytes: cfg.MaxTransactionBytes.Bytes,
+		MaxConnections: cfg.MaxConnections, MaxBytes: cfg.MaxTransactionBytes.Bytes,
 	}
 	host.Serve(i.peers)
 }

@@ -110,3 +110,12 @@ func TestAnOverloadedNodeSaysWhoLoadsItAndStaysCurrent(t *testing.T) {
 	}
 	awaitHealthy(t, primary)
 }
+
+func TestAUsersConnectionsToAPrimaryLeaveRoomForItsWritesAtAFollower(t *testing.T) {
+	t.Parallel()
+	primary, replica := withAnalyst(t, config.Overrides{"accept_writes": "true"})
+	govern(t, primary, "user grant analyst atlas --role read-write", replica)
+	govern(t, primary, "user limit analyst --connections 1", replica)
+	execAll(t, connectAs(t, "analyst", primary, "atlas"), "SELECT 1")
+	execAll(t, connectAs(t, "analyst", replica, "atlas"), "DELETE FROM places")
+}

@@ -47,8 +47,7 @@ type Host struct {
 	Head   func() reflog.Head
 	Format chunk.Format
 	Users  access.Authenticator
-	// Usage counts each errand as a connection of its user's, of which all users may have MaxConnections.
-	Usage          *access.Usage
+	// MaxConnections bounds the errands under way, as a user's limit on connections bounds that user's.
 	MaxConnections int
 	// MaxBytes bounds the chunks of one write.
 	MaxBytes int64
@@ -56,6 +55,8 @@ type Host struct {
 
 	guests atomic.Int32
 	heads  recentHeads
+	// usage counts errands apart from the voter's own clients, since theirs did not choose this voter.
+	usage access.Usage
 }
 
 var (
@@ -254,7 +255,7 @@ func (s *stay) answer(ctx context.Context, asked request, cargo *unloading) ([]b
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: the primaries have no user '%s' with this password", access.ErrDenied, asked.User)
 	}
-	leave, err := s.Usage.Connect(current(), s.MaxConnections)
+	leave, err := s.usage.Connect(current(), s.MaxConnections)
 	if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func link(t *testing.T, voters ...*voter) (*Uplink, repo.Visit) {
 		server := peer.NewServer(cluster.Node(t, fmt.Sprint("p", i+1), status.Primary), logger)
 		(&Host{
 			Voter: v, Head: func() reflog.Head { return reflog.Head{Mark: reflog.Mark{Position: v.ahead}} },
-			Format: serial.Format{}, Users: v, Usage: new(access.Usage), MaxConnections: 1, MaxBytes: 64 << 20,
+			Format: serial.Format{}, Users: v, MaxConnections: 1, MaxBytes: 64 << 20,
 			NewGuest: func() access.Guest { return v },
 		}).Serve(server)
 		address, _ := peertest.Serve(t, server)

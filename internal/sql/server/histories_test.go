@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -95,8 +96,8 @@ func (v unsteadyVoter) Serve(answerer repo.Answerer) { v.group.answerers[v.numbe
 
 func (v unsteadyVoter) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
 	view, err := v.Sequencer.Applied(ctx, atLeast)
-	if v.group.oneIn(4) {
-		time.Sleep(time.Millisecond) // so that the view is behind when it is used
+	if v.group.oneIn(3) {
+		time.Sleep(3 * time.Millisecond) // so that the view is behind when it is used
 	}
 	return view, err
 }
@@ -141,7 +142,7 @@ func (v unsteadyVoter) Chain(p *reflog.Proposal, stage repo.Stage, earlier repo.
 // Submit may end as that of a commit that is killed does.
 func (l unsteadyLink) Submit(ctx context.Context) (reflog.Position, error) {
 	position, err := l.Link.Submit(ctx)
-	if l.group.oneIn(5) {
+	if l.group.oneIn(3) {
 		l.group.lostAnswers.Add(1)
 		return 0, repo.ErrUnknownOutcome
 	}
@@ -167,18 +168,31 @@ func (g *unsteadyGroup) serve(t *testing.T) (servers []testServer) {
 		servers = append(servers, serveAt(t, Options{Node: sequencedNode{g.node, unsteadyVoter{g.node.Sequencer(), g, number}}}))
 	}
 	newGuest := func() access.Guest { return unsteadyGuest{servers[1].NewGuest(), g} }
-	g.node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+	meddler, meddling := serveAt(t, Options{Node: g.node}).connect(""), new(sync.Mutex)
+	g.node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
 		if g.oneIn(2) {
 			time.Sleep(2 * time.Millisecond)
+		}
+		if g.oneIn(6) && meddling.TryLock() { // between the proposal's check and its entry
+			defer meddling.Unlock()
+			refs := slices.Collect(p.Expected())
+			branch := branchOf(refs[len(refs)-1])
+			if meddler.ask("UPDATE `"+branch+"`.cells SET writer = -1") == "" {
+				meddler.ask("CALL `" + branch + "`.dolt_reset('--hard', 'HEAD~1')")
+			}
 		}
 		return nil
 	}})
 	return append(servers, serveAt(t, Options{Node: repotest.Follower{Node: g.node, NewGuest: newGuest}}))
 }
 
+func branchOf(ref reflog.Ref) string {
+	return ref.Database + "/" + strings.TrimPrefix(ref.Name, "refs/heads/")
+}
+
 // writeCell makes a random write with a number.
 func writeCell(c testClient, random *rand.Rand, number int) (w cellWrite) {
-	w.written = cell{historyBranches[random.IntN(3)], random.IntN(cellsPerBranch)}
+	w.written = cell{historyBranches[max(random.IntN(5)-2, 0)], random.IntN(cellsPerBranch)}
 	w.read = cell{w.written.branch, random.IntN(cellsPerBranch)}
 	style := random.IntN(5)
 	if random.IntN(3) == 0 && (style < 2 || w.written.branch != "west/main") { // only a statement may span databases
@@ -229,13 +243,13 @@ func checkSerial(t *testing.T, c testClient, view repo.View, start reflog.Positi
 		require.NoError(t, err)
 		for _, change := range event.Changes {
 			var changed []cell
-			after := c.cellsAt(change.Ref.Database+"/"+strings.TrimPrefix(change.Ref.Name, "refs/heads/"), change.New.String())
+			after := c.cellsAt(branchOf(change.Ref), change.New.String())
 			for at, value := range after {
 				if value != cells[at] {
 					changed = append(changed, at)
 				}
 			}
-			if change.Kind != reflog.Force {
+			if isMeddled := len(changed) > 0 && after[changed[0]].writer < 0; change.Kind != reflog.Force && !isMeddled {
 				require.Len(t, changed, 1, "at position %d", event.Position)
 				value := after[changed[0]]
 				w := writes[value.writer]
