@@ -13,4 +13,4 @@
 
 **Test.** `TestAStartMakesDurableWhatWasJustCopiedIntoPlace`, in `internal/store`.
 
-**Cost.** One sync for each file at a start, 16 at a time.
+**Cost.** One sync for each file at a start.

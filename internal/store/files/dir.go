@@ -13,8 +13,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // ErrCorrupt marks damage found on disk.
@@ -129,24 +127,22 @@ func (d *Dir) Sync() error {
 }
 
 // Settle makes durable the files that were found here, and the directory's own name. A program that has just moved or
-// copied them into place has left all that in the page cache.
+// copied them into place has left all that in the page cache, with their owners and modes. This vouches for no bytes whose
+// sync has failed, but no manifest counts those.
 func (d *Dir) Settle(found []*File) error {
-	const atOnce = 16                            // they then share their flushes of the device
 	_ = disk.SyncDir(d.fs, filepath.Dir(d.path)) // it may be closed to this account
-	var syncs errgroup.Group
-	syncs.SetLimit(atOnce)
 	for _, f := range found {
-		syncs.Go(func() error {
-			handle, err := d.fs.Open(d.join(f.String()))
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil // it has a stand-in
-			} else if err != nil {
-				return err
-			}
-			return errors.Join(handle.SyncData(), handle.Close())
-		})
+		handle, err := d.fs.Open(d.join(f.String()))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // it has a stand-in
+		} else if err != nil {
+			return err
+		}
+		if err := errors.Join(handle.Sync(), handle.Close()); err != nil {
+			return err
+		}
 	}
-	return syncs.Wait()
+	return nil
 }
 
 // whileOpen changes no names in a directory that has taken this one's place.
