@@ -39,7 +39,16 @@ A read wrote its chunk to the cache before it returned. One goroutine now does t
 
 ## Cost
 
-COSTS
+Three alternate runs on four cores of a shared machine. The differences of the commits are within the noise.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkCommit`, 3 voters, 1 writer: commits a second | 928, 1,008, 1,087 | 784, 1,131, 1,156 |
+| The same, 16 writers | 3,754, 3,660, 4,266 | 3,678, 3,834, 3,742 |
+| The same, 64 writers | 4,167, 4,894, 5,174 | 4,576, 4,577, 4,636 |
+| `BenchmarkKeep` of the cache: µs for a chunk, once its queue is full | 7.2, 7.3, 7.4 | 8.8, 7.9, 7.8 |
+
+The goroutine for each 256 kB of a large write was not measured.
 
 ## What is left
 
