@@ -369,3 +369,13 @@ func TestMovingUsersFromFilesIntoTheCluster(t *testing.T) {
 		assert.Empty(c, s.Findings)
 	})
 }
+
+func TestAUserWhoMayReadNoDataTakesNoNamedLock(t *testing.T) {
+	t.Parallel()
+	_, primary, _, _ := governed(t)
+	for user, role := range map[string]string{"prometheus": " --role monitor", "newcomer": ""} {
+		govern(t, primary, "user add "+user+role)
+		refusesAll(t, connectAs(t, user, primary, ""), "1227", "SELECT GET_LOCK('migration', 0)")
+	}
+	assert.Equal(t, "1", valueOf(t, connectAs(t, "viewer", primary, ""), "SELECT GET_LOCK('migration', 0)"))
+}

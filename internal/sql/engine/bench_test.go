@@ -45,6 +45,7 @@ func BenchmarkStatements(b *testing.B) {
 	planned("CREATE DATABASE db")
 	planned("USE db")
 	planned("CREATE TABLE t (id BIGINT PRIMARY KEY, version INT, name VARCHAR(200))")
+	planned("CREATE TABLE n (id BIGINT PRIMARY KEY AUTO_INCREMENT, v INT)")
 	planned("INSERT INTO t VALUES " + strings.Join(values, ","))
 	for i := range branches {
 		planned(fmt.Sprintf("CALL dolt_branch('b%d')", i))
@@ -60,6 +61,7 @@ func BenchmarkStatements(b *testing.B) {
 		{"range/direct", "SELECT * FROM `db/b%d`.t WHERE id >= %d LIMIT 20", direct},
 		{"range/planned", "SELECT * FROM `db/b%d`.t WHERE id >= %d LIMIT 20", planned},
 		{"commit", update, planned},
+		{"generated-key", "INSERT INTO `db/b%d`.n (v) VALUES (%d)", planned},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -80,8 +80,8 @@ func (g *guest) answerOfLocks(ctx context.Context, e access.Errand) (_ []byte, e
 	var asked lockErrand
 	if err := cbor.Unmarshal(e.Body, &asked); err != nil {
 		return nil, err
-	} else if e.Rights.Highest() < access.ReadOnly {
-		return nil, fmt.Errorf("%w: user '%s' may read no data, and so take no lock", access.ErrDenied, e.Rights.Name)
+	} else if err := requireLockTaker(e.Rights); err != nil {
+		return nil, err
 	}
 	if !g.Keeps(repo.Locks) { // the last call may have been another session's
 		g.locks = g.engine.newKeptLocks(namedlock.Holder{Node: e.Origin.Voter, Connection: asked.Connection})

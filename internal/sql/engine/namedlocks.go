@@ -112,6 +112,13 @@ func lockName(name string) (string, error) {
 	return strings.ToLower(name), nil
 }
 
+func requireLockTaker(rights *access.Rights) error {
+	if rights.Highest() < access.ReadOnly {
+		return fmt.Errorf("%w: user '%s' may read no data, and so take no lock", access.ErrDenied, rights.Name)
+	}
+	return nil
+}
+
 func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	name, err := lockName(args[0])
 	if err != nil {
@@ -122,6 +129,9 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		seconds = math.MaxInt32
 	}
 	s := sessionOf(ctx)
+	if err := requireLockTaker(s.client.Rights()); err != nil {
+		return nil, err
+	}
 	if seconds > 0 && l.keeper.takes(name) == 0 {
 		l.releaseForgotten()
 	}
