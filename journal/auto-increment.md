@@ -53,6 +53,18 @@ existing branches, so a value that was rolled back, or only on a deleted branch,
 
 The last was built. Its cost to the rate of inserts was not measured.
 
+## A table's former names
+
+A counter goes by a name, and other names were learnt only from live branches and from `RENAME`. So a reset, a revert or a push that
+renamed a table [repeated its keys](bugs/reset-of-rename-repeats-keys.md). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A second counter for the tag of the column, always | All tables that were created under one name have one tag. A rotated log or a nightly staging table would never count from 1 again, and only half as many counters would fit |
+| Look also at the heads that branches have left | The log may be pruned before the next draw, and a push has no such head on this side |
+| Record the names, and reserve under all of them for good | Each rename would leave a gap of the range that was reserved ahead, where MySQL leaves none |
+| **Record the names that have drawn for each tag, and take the others' counters as a lower bound** | The record shares the entry of the first ceiling. A name that the table's own branch has is taken for another table's |
+
 ## Corner cases
 
 These add to the rules in [Tables](../docs/reference/tables.md).
@@ -72,3 +84,5 @@ passed over. A table that has another name on some branch draws from the counter
 - The log has a ceiling for each counter, which takes an entry of its own at a table's first generated value and then
   about once in a million. After a promotion, or once 4,096 other counters have reserved since, a
   counter goes on from its ceiling. A value can return only if a promotion loses the raising of the ceiling above it.
+- The log keeps the last 16 names under which a table has generated values. A new table counts from 1 once no branch has any of those.
+- If a branch exchanges the names of two tables that were created under one name, and is then reset, values that it generated can come again.

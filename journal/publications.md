@@ -53,7 +53,7 @@ onto a branch that `dolt_branch` had made left the hidden table one commit back.
 | A name that only the branch's history has may be given | Otherwise one rename in the source would end a branch for good: the old name could be neither left out nor named |
 
 A third guard came later, for [a new branch that is granted already](bugs/publication-leaks-through-a-pattern.md).
-A fourth is for [one that is granted afterwards](bugs/publication-leaks-by-a-later-grant.md): silence no longer means "all".
+A fourth is for [a table that only seems to be hidden](bugs/publication-leaks-by-a-later-grant.md), by a drop in the source.
 No guard knows that a new column of a named table is secret.
 
 ## The first publication
@@ -77,5 +77,4 @@ An open branch would then merge its values into a column of another meaning. A s
 | Doubt each column that the source ever replaced | Not built. Merges would be refused for ever after |
 | **Stamp the message with a hash of the source's nearest landmark** | The next publication reads only the landmarks since. A rollback takes the stamp of the state that it restores |
 
-If the stamp is not found, the publication is left unmarked. Merges then look for the signs of a drop as in a commit of Dolt's, and
-[can miss one](bugs/dolt-drop-add-merges-silently.md). That search has read all the source's landmarks.
+If no stamp is found, the publication says that [its steps are unknown](notes-of-a-commit.md#joining-two-histories). That search has read all the source's landmarks.

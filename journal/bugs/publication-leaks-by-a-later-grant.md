@@ -12,9 +12,15 @@
 
 **Cause.** A call without `--tables` was taken to mean "all", and only one with it read the branch's history.
 
-**A fix that was taken out again,** since it needs a new flag and breaks every first publication that follows the guide. It is in 8e465301. A new branch needs `--tables` or `--all`. Without either, a publication that drops something, or whose branch shares history with the source, is refused if
-the branch ever had anything that it lacks. `--all` lifts no other guard. A guard in `grant` was weighed and not built: it cannot know what a branch was meant to have.
+**Fix.** Of the second slip. Without `--tables`, a publication that drops something, or that is the first on an existing branch, is refused if the branch
+ever had anything that it lacks. Naming that with `--tables`, once, says that it may stay. A publisher who sees the first slip can now
+[delete the branch and begin again](deleted-publication-stays-readable.md).
 
-**Test.** Two cases of `publishing.txt`.
+**Why the first stays.** A forgotten `--tables` and a publication that is meant to be whole are the same statement, and the grant is the same too. To refuse it
+takes another word for "all", which 8e465301 had as `--all`, and breaks every first publication that follows the guide. To demand `--tables` instead would leave no
+way to publish triggers and routines. A guard in `grant` cannot know what a branch was meant to have.
 
-**Cost.** One more word in the first call, and in the release that drops a table. Without either flag, a publication from a related source reads all the branch's commits.
+**Test.** Two cases of `publishing.txt`, seen to fail. The expected failure is `TestALaterGrantOpensNoTableThatAFirstPublicationDidNotName` in `test/operations`.
+
+**Cost.** The release that drops a table needs `--tables`, and so leaves out triggers and routines. To keep those, drop the table on the branch itself first. Such a
+publication reads all the branch's commits.

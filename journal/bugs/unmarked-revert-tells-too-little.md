@@ -10,42 +10,29 @@
 
 | History | State |
 |---|---|
-| A column was dropped, added and dropped, and such a revert restored the first | clashes, unless the first drop is over 4,096 landmarks back |
-| One commit of Dolt's dropped and added a column, and Dolt reverted its revert | clashes, unless one of the two commits before that was made here |
-| Dolt reverted that commit on top of one that was made here | open |
-| An earlier release reverted, as one range, a drop, an addition, and a write or the table's drop | open |
+| A column was dropped, added and dropped, and such a revert restored the first | clashes |
+| One commit of Dolt's dropped and added a column, and Dolt reverted that, or its revert | clashes |
+| An earlier release reverted, as one range, a drop, an addition, and a write or the table's drop | clashes |
+| An earlier release reverted, as one range, an exchange of two names and a reload | clashes |
 | An earlier release squashed that commit of Dolt's with a later value, or amended it | open |
-| An earlier release reverted, as one range, an exchange of two names and a reload. A branch from between the two has those columns crossed, in 1 of 5,000 random merges | open |
 
-A new row could also lose its value in a renamed column that such a revert has restored. By [the last rule of merges](../the-last-rule-of-merges.md), that now clashes.
-The four open rows can have no cure: the commit looks like an `UPDATE`, and the edit lands in the column of its own name.
+The open row can have no cure: the commit has the bytes and the marks of an `UPDATE`, like [Dolt's own](dolt-drop-add-merges-silently.md). Nor is a revert seen
+that has another message, that changes no value of the column, or that goes back over 4,096 landmarks.
 
-**Cause.** These reverts have none of the lines with which ours say what they restore. A merge takes the latest column that had the tag.
+**Cause.** These reverts do not say what they restore. A merge took the latest column that had the tag.
 
-**Fix.** In part. A merge compares the restored values with those of the column that was dropped last (`table/merge/untoldrevivals.go`). If they differ, or are
-all defaults, it looks for an earlier dropped column with that tag, also before its base. If there is one, an edit of that column clashes. The values never
-choose the earlier column, since a range may also undo the writes to the later one. A revert of a revert is searched for the signs of a hidden drop, like the commit that it redoes.
+**Fix.** A merge takes such a revert for a plain commit, so a column that it brings back is new, and an older value clashes. Its message only adds doubts
+(`table/merge/untoldrevivals.go`). A column that it writes is doubted if the name has ever been another column's, or if it fills a column that one of Dolt's
+commits has emptied. If the table was ever replaced, a row that both sides changed clashes.
 
-Random histories with one column that comes and goes were made by 49fb151c and by Dolt, and then merged here:
+**Tried and failed.**
 
-| Made by | Merges | Wrong before | Wrong now | Right before, and now a clash |
-|---|---|---|---|---|
-| Dolt 2.3.0 | 457 | 9 | 0 | 7 |
-| 49fb151c | 2,614 | 60 | 31 | 55 |
+- To search every unmarked revert backwards for the signs of a drop [refused everyday merges](upgrade-doubts-own-alters.md). It now also takes an earlier commit with those signs.
+- To revive the last dropped column unless the restored values differed left 31 of 2,614 random merges across 49fb151c's reverts wrong. That code is deleted.
+- To clash across every such revert was not built. Dolt's revert of one row would have stopped all merges of its table.
 
-The wrong ones that were read are those of the fourth row. The tables around such a revert, and around an old squash with a later value, are those of an `UPDATE`, like
-[Dolt's own](dolt-drop-add-merges-silently.md).
+**Test.** The tests of unmarked reverts in `foldeddoubts_test.go` and `oldrebuilds_test.go` of `sql/server`, three of which were expected failures.
+`TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit` still is one.
 
-**Tried and failed.** For the third row, every unmarked revert was searched for the signs. That [refused everyday merges](upgrade-doubts-own-alters.md) across the
-reverts of 49fb151c.
-
-**Test.** In `internal/sql/server`, `TestAnUnmarkedRevertOfTwoDropsGivesTheFirstColumnNoEditOfTheSecond` and `TestAnUnmarkedRevertOfARevertIsDoubtedAsTheCommitThatItRedoes`,
-both seen to fail, as was `TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert`, and `TestAnUnmarkedRevertThatCanMeanOnlyOneColumnTakesItsEdit`.
-The expected failures are `TestDoltsRevertOfAHiddenDropOnTopOfOurCommitGetsNoEditOfTheNewColumn`,
-`TestAnUnmarkedRevertOfADropAndAnAdditionGivesTheFirstColumnNoEditOfTheSecond`, `TestAnEarlierReleasesSquashOfAHiddenDropGetsNoOldEdit` and
-`TestAnUnmarkedRevertOfASwapAndAReloadCrossesNoColumns`.
-`TestANewRowLosesNoValueToARevertThatAnEarlierReleaseHasAmended` and `TestANewRowLosesNoValueToAnUnmarkedRevertOfARenameAndAReload` were too, and now pass.
-
-**Cost.** A merge across such a revert of a drop compares the table with its version before the drop, and may read 4,096 earlier landmarks. That took 0.2 s for each such revert, after 1,500 rounds of Dolt's commits and merges. If the column was
-dropped twice and came back empty, an edit clashes even if the revert meant the later one. So it does if a range that 49fb151c reverted ends in an unmarked
-commit and its revert, and leaves the column empty. `--ours` or `--theirs` settles both.
+**Cost.** After such a revert of a drop, an older edit of that column needs `--column`. A merge across such reverts reads up to 4,096 earlier landmarks, once:
+across 20 of them, after 4,000 unmarked commits, it took 73 to 96 ms on a busy machine, where it had taken about 1.
