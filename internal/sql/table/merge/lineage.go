@@ -275,7 +275,9 @@ func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	bornAlike := func(b, s *columnLife) bool { return b.born && s.born && b.tag == s.tag }
 	// Columns that each way has gained are one if they came alike, as by a cherry-pick. Only if the ways overlap can an
 	// earlier one that the side dropped have been the base's own.
-	bothNew := func(b, s *columnLife) bool { return b.born && s.born && (!waysOverlap || s.again <= b.again) }
+	bothNew := func(b, s *columnLife) bool {
+		return b.born && s.born && b.start == s.start && (!waysOverlap || s.again <= b.again)
+	}
 	pairBy(func(b, s *columnLife) bool { return !b.born && !s.born && b.tag == s.tag })
 	pairBy(func(b, s *columnLife) bool {
 		return bothNew(b, s) && bornAlike(b, s) && (slices.Contains(b.names, s.name()) || slices.Contains(s.names, b.name()))
