@@ -95,15 +95,6 @@ func RightsOf(ctx context.Context) *access.Rights {
 	return ctx.Value(rightsKey{}).(func() *access.Rights)()
 }
 
-// read opens a view of what the user may read.
-func (s *Server) read(ctx context.Context, need repo.Need) (repo.View, error) {
-	view, rights, err := s.readUnfiltered(ctx, need)
-	if err != nil {
-		return nil, err
-	}
-	return rights.Filter(view), nil
-}
-
 // readUnfiltered looks the rights up after the wait for the view, so a user who is removed during a long poll gets
 // nothing more.
 func (s *Server) readUnfiltered(ctx context.Context, need repo.Need) (repo.View, *access.Rights, error) {
