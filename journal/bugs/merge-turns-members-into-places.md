@@ -9,9 +9,14 @@
 
 **Cause.** Values were converted from the first type to the last. No history of types was kept.
 
-**Fix.** A column's life lists its types. If it has had two or more, and one step is not among the [known steps](../merges-cross-known-steps.md), it counts as replaced: a value in it clashes, and other changes merge.
-A commit with such a step is a landmark. Where older commits hide one, the ends differ, and the merge walks them all. One such step in a commit of Dolt's counts as several.
+**Fix.** A column's life lists its types, but for the steps that leave no trace, such as a longer text or another integer. If two or more are left, and one
+may change values, the column counts as replaced: a value in it clashes, and other changes merge. See [known steps](../merges-cross-known-steps.md).
+A commit with such a step is a landmark. Where older commits hide one, the ends differ, and the merge walks them all. One such step counts as several in a commit
+of Dolt's, and in one of an earlier release that has a message of its own.
 
-**Test.** `TestNoValueSkipsATypeThatItsColumnWentThrough`, `TestStepsThatKeepValuesNeedNoFlagHoweverManyTheyAre`, `TestATypeIsFoundAmongCommitsThatAreStoredAsRoutine`, and the random `TestAMergeEqualsTakingTheRowsThroughTheSameStepsOrClashes`.
+The first version knew too few steps, and an independent, model-run test found that it refused `DATE` to `DATETIME` to `DATETIME(6)`, with no flag that helped.
+It also distrusted the wrong commits of the last release: its single statements, and not its squashes, so that those still gave 3 for 80.
 
-**Cost.** A squash across such steps says `Dropped and added again:` of the column. Commits of earlier releases still hide steps that end in the first type, and their squashes hide any.
+**Test.** `TestNoValueSkipsATypeThatItsColumnWentThrough`, `TestStepsThatKeepValuesNeedNoFlagHoweverManyTheyAre`, `TestAStatedColumnTakesValuesExactlyAfterOtherTypes`, `TestACommitThatMayStandForSeveralHidesNoType`, `TestATypeIsFoundAmongCommitsThatAreStoredAsRoutine`, and the random `TestAMergeEqualsTakingTheRowsThroughTheSameStepsOrClashes`.
+
+**Cost.** A squash across such steps says `Dropped and added again:` of the column. Commits of Dolt and of earlier releases still hide steps whose ends look like a widening, such as `DOUBLE` to `INT` and back.

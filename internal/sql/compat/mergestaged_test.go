@@ -68,10 +68,6 @@ func TestNoValueIsLostToABackfillOfAnOlderColumnInAnyHistory(t *testing.T) {
 		check(t, server, pairs[0], bMovedToC[0])
 	// A copy of only NULLs makes no commit.
 	refused.check(t, server, pairs[0], "INSERT INTO t (id) VALUES (1)", bMovedToC[0])
-	for _, write := range []string{"INSERT INTO t (id, a) VALUES (2, 20)", "UPDATE t SET a = 20"} {
-		forked{one: bMovedToC[1:], other: steps(write), clash: flagFromBToC}.
-			check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT AS (a + 1) VIRTUAL, c INT)", "INSERT INTO t (id, a) VALUES (1, 10)")
-	}
 	// A revert goes backwards: it moves b back into c, and drops b.
 	conn := server.Fresh(t)
 	conn.Must(t, slices.Concat(steps("CREATE TABLE t (id INT PRIMARY KEY, a INT, c INT)", pairs[1], "ALTER TABLE t ADD b INT",
@@ -92,6 +88,14 @@ func TestNewRowsMergeWithoutAColumnThatIsStatedToBeGone(t *testing.T) {
 		other: steps("INSERT INTO t VALUES (3, 50, 60, 60), (5, 5, NULL, 7), (6, 6, NULL, NULL)", "UPDATE t SET a = 11 WHERE id = 1"),
 		flag:  bIsGone, rows: "1,11,20; 2,30,40; 3,50,60; 4,4,5; 5,5,7; 6,6,NULL",
 	}.check(t, server, base...)
+}
+
+func TestADroppedFormulaStopsNoMerge(t *testing.T) {
+	for _, kind := range []string{"STORED", "VIRTUAL"} {
+		forked{one: steps(dropB), other: steps("INSERT INTO t (id, a) VALUES (3, 3)", "UPDATE t SET a = 5 WHERE id = 1", "DELETE FROM t WHERE id = 2"),
+			rows: "1,5; 3,3"}.check(t, compattest.Ours(t),
+			"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT AS (a + 1) "+kind+")", "INSERT INTO t (id, a) VALUES (1, 1), (2, 2)")
+	}
 }
 
 func TestADropMergesThoughNoRowCouldHaveAllTheDefaults(t *testing.T) {

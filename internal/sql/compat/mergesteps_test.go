@@ -55,12 +55,44 @@ func TestStepsThatKeepValuesNeedNoFlagHoweverManyTheyAre(t *testing.T) {
 	for _, work := range [][]string{
 		modified("SMALLINT", "INT UNSIGNED", "BIGINT"),
 		modified("VARCHAR(9)"),
+		modified("BIGINT", "VARCHAR(9)", "TEXT"),
+		modified("DECIMAL(12)", "DECIMAL(16)"),
+		modified("MEDIUMINT", "DOUBLE"),
 		append(modified("TEXT"), "CALL dolt_revert('HEAD')", alter("MODIFY b BIGINT")),
 	} {
 		forked{one: work, other: steps(newPair), rows: "1,10,20; 2,30,40; 3,50,60"}.checkByEachRoute(t, server, pairs...)
 	}
-	forked{one: modified("VARCHAR(9) CHARACTER SET latin1", "TEXT", "LONGTEXT"), other: steps("INSERT INTO t VALUES (1, 'é')"), rows: "1,é"}.
-		checkByEachRoute(t, server, "CREATE TABLE t (id INT PRIMARY KEY, b CHAR(3))")
+	for _, c := range []struct {
+		types       []string
+		value, want string
+	}{
+		{steps("CHAR(3) CHARACTER SET latin1", "VARCHAR(9) CHARACTER SET latin1", "TEXT", "LONGTEXT"), "'é'", "é"},
+		{steps("DATE", "DATETIME", "DATETIME(3)"), "'2020-01-02'", "2020-01-02 00:00:00.000"},
+		{steps("DECIMAL(10, 2)", "DECIMAL(10, 4)", "DECIMAL(14, 4)"), "1.25", "1.2500"},
+		{steps("TEXT", "LONGTEXT", "JSON"), "'[1]'", "[1]"},
+	} {
+		forked{one: modified(c.types[1:]...), other: steps("INSERT INTO t VALUES (1, " + c.value + ")"), rows: "1," + c.want}.
+			checkByEachRoute(t, server, "CREATE TABLE t (id INT PRIMARY KEY, b "+c.types[0]+")")
+	}
+	for _, corrected := range []string{"DECIMAL(8, 3) NOT NULL DEFAULT 0", "DOUBLE NOT NULL"} {
+		work := steps(alter("ADD c DECIMAL(8, 2) NOT NULL DEFAULT 0"), alter("MODIFY c "+corrected))
+		for _, more := range [][]string{nil, work} {
+			forked{one: work, other: append(steps("DELETE FROM t"), more...), rows: ""}.checkByEachRoute(t, server, pairs...)
+		}
+	}
+}
+
+func TestAStatedColumnTakesValuesExactlyAfterOtherTypes(t *testing.T) {
+	server, work := compattest.Ours(t), steps(alter("MODIFY b DECIMAL(6, 1)"), alter("MODIFY b VARCHAR(3)"))
+	base := steps(pairs[0], "INSERT INTO t VALUES (1, 1, 1), (2, 2, NULL)")
+	forked{
+		one: work, other: steps("UPDATE t SET b = 7 WHERE id = 2", newPair), flag: "'--column=t.b=b'", rows: "1,1,1.0; 2,2,7; 3,50,60",
+	}.checkByEachRoute(t, server, base...)
+	conn := migratedAndEdited(t, server, base, work, "INSERT INTO t VALUES (3, 3, 1234)")
+	assert.Contains(t, conn.Ask("CALL dolt_merge('edit', '--column=t.b=b')"), "does not fit")
+	conn = migratedAndEdited(t, server, steps("CREATE TABLE t (id INT PRIMARY KEY, b ENUM('30'))"),
+		steps(alter("MODIFY b TEXT"), alter("MODIFY b INT")), "INSERT INTO t VALUES (1, '30')")
+	assert.Contains(t, conn.Ask("CALL dolt_merge('edit', '--column=t.b=b')"), "does not hold every value")
 }
 
 func TestAMergeKeepsTheInstantsOfARepeatedHour(t *testing.T) {

@@ -207,7 +207,7 @@ func endingInRoutine(t *testing.T, migration ...string) testClient {
 		asRoutine = func(addr chunk.Addr, count int) *commit.Commit {
 			stored, err := commit.Load(ctx, view, addr)
 			if err == nil && count > 0 {
-				stored, err = commit.WriteRoutine(ctx, stage, nil, stored.Root, commit.Meta{}, asRoutine(stored.Parents[0], count-1))
+				stored, err = commit.WriteRoutine(ctx, stage, nil, stored.Root, commit.Meta{Message: stored.Message}, asRoutine(stored.Parents[0], count-1))
 			}
 			require.NoError(t, err)
 			return stored
@@ -229,6 +229,15 @@ func TestACopyLosesNoValueAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
 func TestATypeIsFoundAmongCommitsThatAreStoredAsRoutine(t *testing.T) {
 	c := endingInRoutine(t, "ALTER TABLE t MODIFY v DECIMAL(6, 2)", "ALTER TABLE t MODIFY v VARCHAR(9)")
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "one side set v")
+	c = endingInRoutine(t, "ALTER TABLE t MODIFY v BIGINT", "ALTER TABLE t MODIFY v VARCHAR(9)")
+	c.must("CALL dolt_merge('edit')")
+}
+
+func TestACommitThatMayStandForSeveralHidesNoType(t *testing.T) {
+	c := squashedByDolt(t, fillW, "ALTER TABLE t MODIFY w DECIMAL(6, 2)", "ALTER TABLE t MODIFY w VARCHAR(9)")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "'--column=t.w=w'")
+	c = squashedByDolt(t, fillW, "ALTER TABLE t MODIFY w DECIMAL(12, 2)")
+	c.must("CALL dolt_merge('edit')")
 }
 
 func TestAColdPreviewDoesNotWaitForEachCommit(t *testing.T) {

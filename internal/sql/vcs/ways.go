@@ -148,6 +148,7 @@ func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*merg
 		told, err = f.accountOf(ctx, c, parents)
 		leg.Step, leg.Origins, leg.Undoes = told.stepOver(c.Root, parents[0]), told.origins, told.revert == serial.Undoes
 		leg.TellsAll, leg.IsUnmarked = told.tellsAll, !told.tellsAll
+		leg.MayBeSeveral = c.Mark != serial.Noted && !IsUnnamed(c)
 	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
 		leg.Step = table.Step{From: parents[0].Root, To: c.Root}
 		leg.Origins, err = f.broughtBy(ctx, c, parents[0], parents[1])

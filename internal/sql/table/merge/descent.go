@@ -10,7 +10,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
-	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Way leads from the root value of a commit to that of a descendant. Between its legs, every table keeps its name and
@@ -36,7 +35,9 @@ type Leg struct {
 	TellsAll bool
 	// IsUnmarked says that it is known to be one commit, which may be Dolt's or an earlier release's.
 	IsUnmarked bool
-	Origins    []Origin
+	// MayBeSeveral says that it may stand for several statements, and would not tell of the types in between.
+	MayBeSeveral bool
+	Origins      []Origin
 	// passingNames is set by forTable.
 	passingNames []Origin
 }
@@ -134,7 +135,7 @@ func (d *descent) livesOf(ctx context.Context, name string, now *table.Contents)
 			l.passed = l.passed || recreated
 			sources := pairColumns(l.table.Layout, now.Layout, recreated, nil)
 			l.needsAllSteps = l.needsAllSteps || recreated || mayBeReload(l.table.Layout, now.Layout) ||
-				changesColumn(l.table.Layout, now.Layout, func(was, is *layout.Column) bool { return !keepsOrRefuses(was, is) })
+				changesColumn(l.table.Layout, now.Layout, mayChangeValues)
 			l.become(now, sources, Leg{})
 		}
 		l.table = now

@@ -72,7 +72,9 @@ func (r *rowMerger) refuseLostValues(ctx *sql.Context, lost []int, base, theirs 
 	for _, at := range lost {
 		column := &r.theirs.Layout.Columns[at]
 		isSet := column.Virtual || wouldFillNull || theirs.At(column.Place) != nil
-		if base.Exists() {
+		if column.Generated && len(r.gained) == 0 { // so its results are not needed
+			continue
+		} else if base.Exists() {
 			kept, err := r.keepsValue(ctx, at, base, theirs)
 			if isSet = !kept; err != nil {
 				return err
@@ -88,7 +90,7 @@ func (r *rowMerger) refuseLostValues(ctx *sql.Context, lost []int, base, theirs 
 // sequelOfDrop ends the text of a clash over a column that ours lacks.
 func (r *rowMerger) sequelOfDrop(lost *layout.Column) string {
 	if slices.Contains(r.gained, r.ours.Layout.ColumnByName(lost.Name)) {
-		return " and added one of the same name" + r.advice[lost.Tag]
+		return " and added one of the same name, or gave it other types by steps that may change values" + r.advice[lost.Tag]
 	}
 	return " and may have put another in its place" + r.advice[lost.Tag]
 }

@@ -154,7 +154,7 @@ func (k *kinship) heed(p Pairing, base, side *layout.Layout, isOnBothSides bool)
 		return p.errorf("another --column leads to the same column")
 	case side.Columns[at].Generated && !base.Columns[source].Generated:
 		return p.errorf("%s is generated, so it can take no value", p.New)
-	case !isOnBothSides && losesValues(&base.Columns[source], &side.Columns[at]):
+	case !isOnBothSides && !k.takesValuesOf(&base.Columns[source], side, at):
 		return p.errorf("the type %s does not hold every value of %s", side.Columns[at].Codec.Type, base.Columns[source].Codec.Type)
 	}
 	guessed := slices.Index(k.sources, source)
@@ -188,7 +188,7 @@ func (t *trio) advise() {
 			if t.advice[old.Tag] != "" {
 				continue
 			}
-			t.advice[old.Tag] = t.adviceFor(old, side.Layout, homes)
+			t.advice[old.Tag] = t.adviceFor(old, k, side.Layout)
 			if advised++; len(homes) > 0 && advised <= maxAdvised {
 				t.adviceOnMoves += t.advice[old.Tag]
 			}
@@ -198,11 +198,11 @@ func (t *trio) advise() {
 
 // adviceFor offers the likeliest first: the namesake of a column, the side's new columns, that it is
 // gone, and then the older columns.
-func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, gained []int) string {
+func (t *trio) adviceFor(old *layout.Column, k *kinship, side *layout.Layout) string {
 	var offers []string
 	offer := func(positions ...int) {
 		for _, at := range positions {
-			if len(offers) > maxAdvised || at < 0 || side.Columns[at].Generated || losesValues(old, &side.Columns[at]) {
+			if len(offers) > maxAdvised || at < 0 || side.Columns[at].Generated || !k.takesValuesOf(old, side, at) {
 				continue
 			}
 			text := Pairing{t.nameInFlags, old.Name, side.Columns[at].Name}.String() + " if it lives on there"
@@ -212,7 +212,7 @@ func (t *trio) adviceFor(old *layout.Column, side *layout.Layout, gained []int) 
 		}
 	}
 	offer(side.ColumnByName(old.Name))
-	offer(gained...)
+	offer(k.gained(side)...)
 	offers = append(offers, Pairing{t.nameInFlags, old.Name, ""}.String()+" if it is gone")
 	offer(slices.DeleteFunc(table.AllColumns(side), func(at int) bool { return side.Columns[at].Place.InKey })...)
 	return " (give " + strings.Join(offers, ", or ") + "; or run that migration on both sides)"

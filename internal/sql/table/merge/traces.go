@@ -174,7 +174,7 @@ func (t *Traces) noteColumns(name string, old, later *layout.Layout, origins []O
 	for i, column := range old.Columns {
 		if at := slices.Index(sources, i); at < 0 || later.Columns[at].Tag != column.Tag {
 			t.events = append(t.events, columnEvent{dropped, name, column.Tag})
-		} else if !keepsOrRefuses(&old.Columns[i], &later.Columns[at]) {
+		} else if mayChangeValues(&old.Columns[i], &later.Columns[at]) {
 			t.events = append(t.events, columnEvent{retyped, name, column.Tag})
 		}
 	}
