@@ -56,7 +56,9 @@ func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 			return fmt.Errorf("%w: this node was resynced from position %d to %d, and cannot tell who made those "+
 				"changes; ask another primary", repo.ErrBeyondLog, event.After, event.Position)
 		}
-		u.noteEvent(event)
+		if err := u.noteEvent(event); err != nil {
+			return err
+		}
 	}
 	u.read = view.Head().Position
 	// An entry must spell the name as the database does, which may have been created again in another letter case.
@@ -75,7 +77,7 @@ func (u *undoing) selects(ref reflog.Ref) bool {
 	return (isDefault || !ref.IsProperty()) && u.Pattern.Matches(ref)
 }
 
-func (u *undoing) noteEvent(event reflog.Event) {
+func (u *undoing) noteEvent(event reflog.Event) error {
 	var renamed map[string]span
 	if u.By != "" {
 		changes := slices.DeleteFunc(slices.Clone(event.Changes), func(c reflog.Change) bool {
@@ -91,11 +93,14 @@ func (u *undoing) noteEvent(event reflog.Event) {
 	}
 	u.noteCounters(event)
 	for _, c := range event.Changes {
-		if u.selects(c.Ref) {
+		if u.canNeverFit() {
+			return errNoRoom
+		} else if u.selects(c.Ref) {
 			u.note(c, event.Position, event.User)
 		}
 	}
 	maps.Copy(u.spans, renamed)
+	return nil
 }
 
 // renamedSpans returns the span of the new name, if another user's entry renames a ref that has a change of the user.

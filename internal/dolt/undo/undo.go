@@ -142,6 +142,11 @@ func (u *undoing) try(ctx context.Context) (Plan, error) {
 	if err := u.readLog(ctx, view); err != nil {
 		return Plan{}, err
 	}
+	release, err := u.reserve()
+	if err != nil {
+		return Plan{}, err
+	}
+	defer release()
 	spans := maps.Clone(u.spans)
 	maps.DeleteFunc(spans, func(_ string, s span) bool { return s.then.Target == s.now.Target })
 	var left []Left
