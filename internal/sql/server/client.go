@@ -98,7 +98,7 @@ func (c *client) serve() {
 		case err != nil:
 			return
 		case c.socket.draining.Load():
-			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, "the node is stopping")
+			err = mysql.NewSQLError(mysql.ERServerShutdown, mysql.SSServerShutdown, nodeIsStopping)
 		default:
 			err = c.obey(wire.NewParser(packet))
 		}

@@ -203,10 +203,18 @@ func (s *Server) Serve() error {
 	return nil
 }
 
+const nodeIsStopping = "the node is stopping"
+
 func (s *Server) turnAway(socket *socket) {
 	s.refused.Add(1)
 	conn := wire.NewConn(socket)
-	conn.Refuse(mysql.ERConCount, access.ErrFull.Error())
+	s.mu.Lock()
+	number, reason := uint16(mysql.ERConCount), access.ErrFull.Error()
+	if s.closing {
+		number, reason = mysql.ERServerShutdown, nodeIsStopping
+	}
+	s.mu.Unlock()
+	conn.Refuse(number, reason)
 	_ = conn.Close(farewellWait)
 }
 
