@@ -55,7 +55,7 @@ func (s *Session) oversee(ctx context.Context, t terms) oversight {
 	if t.isQuery { // only that is shed, since nothing is lost with it
 		task.Kind, task.Shed = turns.Read, func() { stop(errOverloaded) }
 	}
-	return oversight{turns.With(ctx, task), kill, share, func() {
+	return oversight{turns.With(limits.With(ctx, share), task), kill, share, func() {
 		s.activity.begin("", s.GetCurrentDatabase(), nil)
 		share.End()
 		memory.ClientOf(ctx).Repay()

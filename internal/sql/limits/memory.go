@@ -54,9 +54,9 @@ type Share struct {
 	views openViews
 
 	// The rest is guarded by memory.mu. The statement has a part only in the collections after firstCycle.
-	seen, stopped bool
-	firstCycle    uint64
-	claim         int64
+	seen, stopped, spared bool
+	firstCycle            uint64
+	claim                 int64
 }
 
 // Start begins a statement, which stop must end. End must follow.
@@ -85,6 +85,30 @@ func (s *Share) End() {
 	if s.stopped {
 		m.pardon = memory.ReadHeap().Cycle + 1
 	}
+}
+
+type shareKey struct{}
+
+// With marks the context of a share's statement.
+func With(ctx context.Context, s *Share) context.Context {
+	return context.WithValue(ctx, shareKey{}, s)
+}
+
+// Spare keeps ctx's statement from being stopped until end is called. It is for a write that is being proposed: that would
+// free nothing, and leave its client without the outcome.
+func Spare(ctx context.Context) (end func()) {
+	s, found := ctx.Value(shareKey{}).(*Share)
+	if !found {
+		return func() {}
+	}
+	s.spare(true)
+	return func() { s.spare(false) }
+}
+
+func (s *Share) spare(spared bool) {
+	s.memory.mu.Lock()
+	defer s.memory.mu.Unlock()
+	s.spared = spared
 }
 
 // Gathers notes that the statement keeps rows in memory.
@@ -137,6 +161,7 @@ func (m *Memory) check() {
 		case !s.seen:
 			s.seen, s.firstCycle = true, h.Cycle
 		case h.Room() >= 0 || h.Cycle <= max(s.firstCycle, m.pardon):
+		case s.spared:
 		case s.stopped && s.client.IsAwaited(): // it frees nothing until its client moves, so others must
 			s.client.CutIfStalled()
 		case s.kept.Load()+s.claim >= h.Limit/heavyPart:

@@ -3,9 +3,13 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -148,4 +152,45 @@ func TestASummaryHoldsTheKeysOfFewMovesAtOnce(t *testing.T) {
 	voter.catchUp(t)
 	require.Greater(t, reads, 2000)
 	assert.Less(t, most-before, int64(32<<20), "two generations of touches, and a few more")
+}
+
+// trackedNode knows which of its views are still in memory.
+type trackedNode struct {
+	repo.Node
+	mu    sync.Mutex
+	views []weak.Pointer[fillingView]
+}
+
+func (n *trackedNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := n.Node.Read(ctx, need)
+	tracked := &fillingView{view}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.views = append(n.views, weak.Make(tracked))
+	return tracked, err
+}
+
+func (n *trackedNode) keepsNoView() bool {
+	runtime.GC()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !slices.ContainsFunc(n.views, func(view weak.Pointer[fillingView]) bool { return view.Value() != nil })
+}
+
+// A store's view has all chunks that were not yet on disk when it was taken, which may be tens of megabytes.
+func TestNoViewStaysInMemoryAfterItsStatement(t *testing.T) {
+	whole := nodeWithRoads(t, 100)
+	statements := maps.Clone(waysToRead)
+	statements["a position"] = "SELECT relaychain_position()"
+	statements["a transaction"] = "BEGIN; SELECT SUM(id + 0) FROM roads; SELECT name FROM roads WHERE id = 1; COMMIT"
+	statements["a write"] = "UPDATE roads SET lanes = lanes + 1 WHERE id = 1"
+	statements["a transaction that writes"] = "BEGIN; UPDATE roads SET lanes = lanes + 1 WHERE id = 1; COMMIT"
+	statements["a branch"] = "USE `db/main`; CALL dolt_branch('other')"
+	for name, statement := range statements {
+		t.Run(name, func(t *testing.T) {
+			node := &trackedNode{Node: whole}
+			serveAt(t, Options{Node: node}).connect("db").mustAll(statement)
+			eventually(t, node.keepsNoView)
+		})
+	}
 }

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"context"
 	"fmt"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -11,6 +14,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/base/memory/memorytest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 func timesOver(count int, item string) string { return item + strings.Repeat(", "+item, count-1) }
@@ -142,5 +147,41 @@ func TestWhatConnectionsKeepIsBoundedInSum(t *testing.T) {
 			require.GreaterOrEqual(t, memory.ReadHeap().Room(), int64(0), "statements still have room")
 			bystander.expect("SELECT v FROM t ORDER BY -v", "20; 10")
 		})
+	}
+}
+
+// The guard stops a query that began after the write was proposed, so it has had its chance to stop that too.
+func TestAWriteThatIsBeingProposedIsNotStoppedForMemory(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
+	ballast := make([]byte, 256<<20)
+	defer runtime.KeepAlive(ballast)
+	for _, write := range []string{"UPDATE t SET v = 0", "CALL dolt_branch('other')"} {
+		node := newNode(t)
+		var statement atomic.Pointer[context.Context]
+		server := serveAt(t, Options{CacheBytes: 1, Node: chunkHookNode{node, func(ctx context.Context) error {
+			statement.Store(&ctx)
+			return nil
+		}}})
+		writer, other := server.withTable(), server.connect("")
+		proposed, goOn, answer, stopped := make(chan struct{}), make(chan struct{}), make(chan string), make(chan string, 1)
+		node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+			close(proposed)
+			<-goOn
+			return (*statement.Load()).Err()
+		}})
+		go func() { answer <- writer.ask(write) }()
+		<-proposed
+		restore := memorytest.SetLimit(memorytest.Live(t) / 4 * 5)
+		go func() { stopped <- other.ask("SELECT SLEEP(1000)") }()
+		eventually(t, func() bool {
+			runtime.GC()
+			return len(stopped) > 0
+		})
+		restore()
+		close(goOn)
+		assert.Regexp(t, "^error 3170", <-stopped)
+		assert.NotRegexp(t, "^error", <-answer, write)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // A transaction on a follower runs as it would on a voter, until it needs the group. It then sends a voter an errand,
@@ -71,6 +72,7 @@ func (t visitor) send(ctx context.Context, e errand, cargo *repo.Cargo) (said re
 	}
 	if cargo != nil {
 		t.sentBytes = max(t.stage.size(), 1)
+		defer limits.Spare(ctx)()
 	}
 	reply, err = t.owner.Visit().Ask(ctx, repo.Errand{
 		Subject: repo.Changes, Body: body, Cargo: cargo, Locked: t.owner.Tenure() != 0,
@@ -183,6 +185,7 @@ func (t *Tx) withdrawCargo() {
 // submitStaged is repo.Node's Submit, on any node.
 func submitStaged(ctx context.Context, t *Tx, p *reflog.Proposal) (reflog.Position, error) {
 	if t.repo.uplink == nil {
+		defer limits.Spare(ctx)()
 		return t.repo.node.Submit(ctx, p, t.stage.Stage)
 	}
 	view, err := t.repo.progress.Applied(ctx, 0)

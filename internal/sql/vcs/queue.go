@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -198,6 +199,7 @@ func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landing, error) {
 		return landing{}, earlier.confirm(ctx, d.Position, err)
 	}
 	defer close(made.ended)
+	defer limits.Spare(ctx)()
 	if made.position, err = made.link.Submit(ctx); err == nil {
 		return landing{Before: made.before, Head: made.Addr, Position: made.position}, nil
 	}
