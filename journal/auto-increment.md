@@ -65,6 +65,9 @@ renamed a table [repeated its keys](bugs/reset-of-rename-repeats-keys.md). Only 
 | Record the names, and reserve under all of them for good | Each rename would leave a gap of the range that was reserved ahead, where MySQL leaves none |
 | **Record the names that have drawn for each tag, and take the others' counters as a lower bound** | The record shares the entry of the first ceiling. A name that the table's own branch has is taken for another table's |
 
+That first missed a name whose counter begins anew: a rename that was reset and run again still repeated its keys. So each name also records its tags, and
+when its counter is dropped they keep how far it had come.
+
 ## Corner cases
 
 These add to the rules in [Tables](../docs/reference/tables.md).

@@ -26,7 +26,12 @@ The first plan was to go on believing the marked commits of earlier releases. Bu
 looks like a squash. So the rule is the same for all: text may make a merge refuse, and may move no value. A line that says "dropped and added again" is kept. Any
 other makes the steps of its table unknown if the commit changed that table, and is otherwise ignored, so that release notes in a push stop no merge.
 
-One exception remains. The stamp of a marked publication of 10173b19 is believed, or the first publication after an upgrade would stop every open branch.
+Two exceptions remain, both for the marked commits of earlier releases. A stamp is believed, or the first publication after an upgrade would stop every open
+branch. So is the first default of a column that the commit itself adds: without it, an independent, model-run test found that no new row crossed a squash of Django's `AddField`.
+
+That test also found two rules too wide. Each publication of 10173b19 without a stamp counted as unknown steps, which stopped 88 of 400 random merges. It now
+doubts only what earlier publications have brought. And a stamp was a hash of its landmark's address, so it was lost when that got a better message. It is now one
+of the landmark's tables, parents and notes.
 
 A revert's text had also been *lowering* suspicion: such a commit was not searched for a hidden drop, or only backwards. It is now searched like any other, and
 [then for what it may have brought back](bugs/unmarked-revert-tells-too-little.md). With that went the guesses by first tags and by restored values.

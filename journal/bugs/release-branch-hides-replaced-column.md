@@ -11,7 +11,7 @@ old value merged into the new column.
 **Cause.** Two related histories were compared from their common ancestor, where each seemed to have added the same column. No stamp was written.
 
 **Fix.** Every publication has a stamp, and one that is later than the common ancestor [joins two histories](../notes-of-a-commit.md#joining-two-histories) in its place. One of 10173b19 without a stamp
-is known only by the usual message, and then counts as unknown steps. With another message it is trusted as before.
+is known only by the usual message, and then doubts the columns and tables that earlier publications have brought. With another message it is trusted as before.
 
 **Test.** "a merge knows of a column that was replaced between two publications to a branch of the source" in `publishing.txt` of `sql/server`, seen to fail.
 

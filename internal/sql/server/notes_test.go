@@ -1,9 +1,17 @@
 package server
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 const swapNotes = "Release notes\n\nCarried over: column \"v\" of table \"t\" from \"w\"\nCarried over: column \"w\" of table \"t\" from \"v\""
@@ -55,4 +63,41 @@ func TestAnUnmarkedRevertOfRowsDoubtsOnlyTheColumnsThatItWrites(t *testing.T) {
 	c := revertedUnmarked(t, addW, dropW, addW, fillW, forked, restored, "UPDATE t SET v = 21 WHERE id = 2", "UPDATE `db/work`.t SET v = 22 WHERE id = 2")
 	c.must("CALL dolt_merge('edit')")
 	c.expect("SELECT * FROM t", "1,10,1; 2,22,5")
+}
+
+// commitMarked is commitUnmarked for a landmark of an earlier release.
+func commitMarked(t *testing.T, node *repotest.Node, message string) {
+	refs, _ := remotetest.Refs(t, node, "db")
+	remotetest.Set(t, node, "db", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+		head, headErr := commit.Load(t.Context(), stage, refs["refs/heads/main"])
+		worked, workErr := commit.Load(t.Context(), stage, refs["refs/heads/work"])
+		require.NoError(t, errors.Join(headErr, workErr))
+		made, err := commit.Write(t.Context(), stage, nil, worked.Root, commit.Meta{Message: message, Mark: serial.Own}, head)
+		require.NoError(t, err)
+		return map[string]chunk.Addr{"refs/heads/main": made.Addr}
+	})
+}
+
+func TestAnEarlierPublicationWithoutAStampDoubtsOnlyWhatPublicationsHaveBrought(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(restored, "ALTER TABLE `db/work`.t ADD w INT")
+	commitMarked(t, node, "Publication")
+	c.must(forked, "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "CALL dolt_branch('other')", "UPDATE `db/other`.t SET v = 11 WHERE id = 1",
+		"USE `db/work`", dropW, addW, fillW, "USE db")
+	commitMarked(t, node, "Publication")
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "'--column=t.w=w'")
+	c.must("CALL dolt_merge('other')")
+	c.expect("SELECT * FROM t", "1,11,NULL; 2,20,5")
+}
+
+func TestRowsMergeAcrossAnEarlierSquashThatNamesAFirstDefault(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must(forked, "UPDATE `db/edit`.t SET v = 11 WHERE id = 1", "DELETE FROM `db/edit`.t WHERE id = 2", "INSERT INTO `db/edit`.t VALUES (3, 30)",
+		restored, "USE `db/work`", "ALTER TABLE t ADD w INT NOT NULL DEFAULT 7",
+		"ALTER TABLE t ALTER w DROP DEFAULT", "USE db")
+	commitMarked(t, node, "Migrate\n\nFirst default: column \"w\" of table \"t\" had \"7\"")
+	c.must("CALL dolt_merge('edit')")
+	c.expect("SELECT * FROM t", "1,11,7; 3,30,7")
 }

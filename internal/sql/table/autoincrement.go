@@ -42,9 +42,11 @@ type Counters interface {
 type Draw struct {
 	Table                 string
 	AtLeast, Count, Limit uint64
-	// Tag is that of the column. FormerNames are for Counters to fill in: others under which it has drawn.
+	// Tag is that of the column. Counters fills in the other names under which it has drawn, and how far it had come
+	// under those that are forgotten.
 	Tag         uint64   `cbor:",omitempty"`
 	FormerNames []string `cbor:",omitempty"`
+	FormerNext  uint64   `cbor:",omitempty"`
 }
 
 const erAutoIncrementFailed = 1467

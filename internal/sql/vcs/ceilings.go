@@ -86,8 +86,8 @@ func (c counters) planRaise(ctx context.Context, of table.Draw, first, end uint6
 	}
 	defer view.Release()
 	settings, err := c.planCeiling(ctx, view, of.Table, valueRange{first, end}, of.Limit)
-	drawn, namesErr := c.readDrawnNames(ctx, view, of.Tag)
-	return append(settings, drawn.settingsWith(of.Table)...), errors.Join(err, namesErr)
+	record, recordErr := c.planRecord(ctx, view, of)
+	return append(settings, record...), errors.Join(err, recordErr)
 }
 
 func (c counters) planCeiling(ctx context.Context, view repo.View, table string, given valueRange, limit uint64) ([]setting, error) {

@@ -427,7 +427,7 @@ func (c counters) Restart(ctx context.Context, name string, tag uint64) error {
 		if next, err := c.nextStoredAt(ctx, view, name); next > 0 || err != nil {
 			return err
 		}
-		if err := c.drop(ctx, view, name, counter); err != nil {
+		if err := c.drop(ctx, view, name, counter, tag); err != nil {
 			return err
 		}
 	}
@@ -451,21 +451,26 @@ func (c counters) nextStoredAt(ctx context.Context, view repo.View, name string)
 }
 
 // drop removes a counter and then its ceiling, unless a statement has drawn from it since the view.
-func (c counters) drop(ctx context.Context, view repo.View, name string, counter repo.Counter) error {
+func (c counters) drop(ctx context.Context, view repo.View, name string, counter repo.Counter, newTag uint64) error {
 	group := c.tx.repo.node.Counters()
+	given, isKnown := c.nextGiven(name)
 	if err := group.DropCounter(ctx, counter); err != nil {
 		return err
 	}
-	_, ceiling, err := c.readCeiling(ctx, view, name)
+	highest, ceiling, err := c.readCeiling(ctx, view, name)
 	if err != nil || !ceiling.State.Exists() || group.Counter(c.name(name)).Era != 0 {
 		return err
 	}
+	if !isKnown {
+		given = max(given, highest)
+	}
 	g, err := c.readGaps(ctx, view, name)
-	if err != nil {
+	floors, floorsErr := c.planFloors(ctx, view, name, given, newTag)
+	if err := errors.Join(err, floorsErr); err != nil {
 		return err
 	}
 	g.list, g.spent = nil, valueRange{}
-	err = c.writeProperties(ctx, append(g.settings(), setting{ceilingOf(name), ceiling, ""})...)
+	err = c.writeProperties(ctx, slices.Concat(g.settings(), floors, []setting{{ceilingOf(name), ceiling, ""}})...)
 	if _, raced := errors.AsType[*reflog.ConflictError](err); raced {
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
@@ -17,7 +16,8 @@ import (
 // them and Dolt keeps them. But a user's message may have any lines. So the commit's own bytes say how much of the message
 // is notes, and whether it is a revert: see serial.Notes. Only that is believed.
 //
-// The commits of Dolt and of earlier releases have no such bytes. Their text can make a merge refuse, and can move no value.
+// The commits of Dolt and of earlier releases have no such bytes. Their text can make a merge refuse, and can move no value to
+// another column.
 
 // notes are what one commit tells.
 type notes struct {
@@ -80,7 +80,7 @@ func (m merging) accountOf(ctx context.Context, c *commit.Commit, parents []*com
 		a.revert, a.stamp = c.Notes.Revert, stampIn(c)
 		return a, nil
 	}
-	origins, err := m.warningsIn(ctx, c, parents[0].Root)
+	origins, err := m.warningsIn(ctx, c, parents[0])
 	a.notes, a.mayRevert = newNotes(origins), soundsLikeRevert(c.Message)
 	a.stamp, a.tellsAll = stampIn(c), c.Mark != serial.Unmarked && !a.mayRevert
 	return a, err
@@ -88,9 +88,15 @@ func (m merging) accountOf(ctx context.Context, c *commit.Commit, parents []*com
 
 // warningsIn reads the text of a commit that isUnvouched. It keeps the lines that can only make rows clash. Any other line
 // about a table that the commit has changed may be true or quoted, so the steps of that table are unknown.
-func (m merging) warningsIn(ctx context.Context, c *commit.Commit, from chunk.Addr) (warnings []merge.Origin, _ error) {
-	if soundsLikePublication(c) && stampIn(c) == "" {
+func (m merging) warningsIn(ctx context.Context, c, parent *commit.Commit) (warnings []merge.Origin, err error) {
+	switch {
+	case !soundsLikePublication(c) || stampIn(c) != "":
+	case c.Mark == serial.Unmarked:
 		warnings = append(warnings, merge.Origin{Kind: merge.StepsUnknown})
+	default:
+		if warnings, err = m.doubtsOfUnstamped(ctx, parent); err != nil {
+			return nil, err
+		}
 	}
 	var claims []merge.Origin
 	for _, o := range originsIn(withQuotesOpened(c.Message)) {
@@ -104,7 +110,7 @@ func (m merging) warningsIn(ctx context.Context, c *commit.Commit, from chunk.Ad
 		return warnings, nil
 	}
 	var changed, unknown set.Of[string]
-	for name, err := range merge.ChangedTables(ctx, m.historyStore(), from, c.Root) {
+	for name, err := range merge.ChangedTables(ctx, m.historyStore(), parent.Root, c.Root) {
 		if err != nil {
 			return nil, err
 		}
@@ -113,7 +119,13 @@ func (m merging) warningsIn(ctx context.Context, c *commit.Commit, from chunk.Ad
 	for _, o := range claims {
 		switch name := strings.ToLower(o.Table); {
 		case !changed[name] || unknown[name]:
-		case o.Kind == merge.CameAndWent || o.Kind == merge.CopiedInexactly:
+		case o.IsPassingName() || o.Kind == merge.CopiedInexactly:
+			warnings = append(warnings, o)
+		case o.Kind == merge.Began:
+			// It counts only for a column that this commit adds, which no plain transaction of an earlier release did.
+			if c.Mark == serial.Unmarked {
+				o.Text = merge.UnknownStart
+			}
 			warnings = append(warnings, o)
 		default:
 			unknown.Add(name)

@@ -106,7 +106,7 @@ func (m merging) findSource(ctx context.Context, head, other, common *commit.Com
 		if err != nil {
 			return s, err
 		}
-		for _, stamp := range []string{stampOf(landmark), stampIn(landmark)} {
+		for _, stamp := range []string{stampOf(landmark), oldStampOf(landmark), stampIn(landmark)} {
 			if i, isSource := latestWith[stamp]; isSource && (s.source == nil || i < s.found) {
 				s.source, s.found = landmark, i
 			}

@@ -2,10 +2,12 @@ package vcs
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/table/merge"
 )
 
 // A publication stands for all that its source did since the last one, so like a squash it must give merges the origins
@@ -18,7 +20,18 @@ const (
 	maxSinceStamp = 64
 )
 
+// stampOf is the same after the landmark has got another message.
 func stampOf(landmark *commit.Commit) string {
+	_, noted := splitMessage(landmark)
+	hashed := slices.Concat([]byte(stampPrefix), landmark.Root[:], []byte{byte(landmark.Notes.Revert)})
+	for _, parent := range landmark.Parents {
+		hashed = append(hashed, parent[:]...)
+	}
+	return stampPrefix + serial.Format{}.Hash(append(hashed, noted...)).String()
+}
+
+// oldStampOf is the one that earlier releases have stored.
+func oldStampOf(landmark *commit.Commit) string {
 	return stampPrefix + serial.Format{}.Hash(append([]byte(stampPrefix), landmark.Addr[:]...)).String()
 }
 
@@ -75,4 +88,34 @@ func (m merging) hasPublication(ctx context.Context, head *commit.Commit) (bool,
 		}
 	}
 	return false, nil
+}
+
+// doubtsOfUnstamped takes the parent of a publication that an earlier release has made to a branch of its source. That
+// compared the two from their common ancestor, so it missed the replacement of anything that publications had brought.
+func (m merging) doubtsOfUnstamped(ctx context.Context, parent *commit.Commit) (doubts []merge.Origin, _ error) {
+	var first *commit.Commit
+	passed := 0
+	for c, err := range commit.Landmarks(ctx, m.source(), []*commit.Commit{parent}, nil) {
+		if passed++; err != nil {
+			return nil, err
+		} else if passed > maxSinceStamp {
+			break
+		} else if soundsLikePublication(c) && len(c.Parents) == 1 {
+			first, passed = c, 0
+			doubts = append(doubts, slices.DeleteFunc(originsIn(c.Message), func(o merge.Origin) bool { return o.Kind != merge.AddedAgain })...)
+		}
+	}
+	if first == nil {
+		return nil, nil
+	}
+	start, err := commit.Load(ctx, m.chunks, first.Parents[0])
+	if err != nil {
+		return nil, err
+	}
+	gained, err := merge.Gained(ctx, m.historyStore(), start.Root, parent.Root)
+	doubts = append(doubts, gained...)
+	for i := range doubts {
+		doubts[i].Kind = merge.MayBeAddedAgain
+	}
+	return doubts, err
 }

@@ -297,3 +297,19 @@ func (t *broughtTable) ourColumn(theirs int) int {
 	}
 	return -1
 }
+
+// Gained names the tables and columns of a root value that an earlier one lacks, by their tags.
+func Gained(ctx context.Context, store table.Store, from, to chunk.Addr) (gained []Origin, _ error) {
+	was, is, err := changedContents(ctx, store, from, to)
+	for _, name := range slices.Sorted(maps.Keys(is)) {
+		if was[name] == nil {
+			gained = append(gained, Origin{Kind: AddedAgain, Table: name})
+		}
+		for _, column := range is[name].Layout.Columns {
+			if was[name] == nil || was[name].Layout.ColumnByTag(column.Tag) < 0 {
+				gained = append(gained, Origin{Kind: AddedAgain, Table: name, Column: column.Name})
+			}
+		}
+	}
+	return gained, err
+}
