@@ -56,3 +56,20 @@ A write that was checked before that is tried again.
 or under `SERIALIZABLE`, and stores what it saw. The lead changes, turns and answers are dropped, branches are reset and a promotion passes. The log
 is then run on a plain map. Its choices are seeded, but its order is the scheduler's, and its group is the one in memory.
 
+Three bugs were planted, and each run on nine histories. Without the watch on another database 5 failed, and without `CheckedAt` 7. Without the
+chain's check none did, so only `TestACommitThatWasGivenUpHidesNoRival` holds that. At first no history caught the missing `CheckedAt` either: a
+change and its reset almost never fell between a check and its entry, until a meddler put them there. The first version also hung in one run of three,
+as its leader kept turns past its term, which a real one does not.
+
+## Cost
+
+A write in the Raft log is a few bytes longer. `BenchmarkRivals`, with 32 writers on three cores of a busy machine, ran alternately before and after,
+in µs for one transaction. Other changes of the same hour are in the second program too.
+
+| One row | Before | After |
+|---|---|---|
+| In autocommit | 252, 236, 249 | 228, 206, 305 |
+| Between `BEGIN` and `COMMIT` | 327, 308, 310 | 331, 259, 363 |
+| First read `FOR UPDATE` | 398, 392, 557 | 366, 373, 504 |
+
+A commit that is under way while its branch is reset or amended is sent again. A transaction that outlasts the log clashes with any such move.
