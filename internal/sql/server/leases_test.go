@@ -219,3 +219,14 @@ func TestAWriteChecksOtherBranchesWithoutAnotherRead(t *testing.T) {
 	c.must("COMMIT")
 	assert.Nil(t, node.last.Load())
 }
+
+// The shipment ends only once a small writer has.
+func TestABigWriteThatTravelsSlowlyLosesItsTurn(t *testing.T) {
+	node := newNode(t)
+	server := serveAt(t, Options{Node: node})
+	c, writer := server.withWideTable(), server.connect("db")
+	c.must("BEGIN", "UPDATE wide SET pad = REPEAT('y', 1000)", "SELECT SUM(v) FROM wide")
+	onSubmit(node, func() { writer.mustEnd("UPDATE t SET v = 0") })
+	c.must("COMMIT")
+	c.expect("SELECT (SELECT SUM(v) FROM t), COUNT(*) FROM wide WHERE pad LIKE 'y%'", "0,4096")
+}

@@ -186,7 +186,7 @@ func (t *Tx) withdrawCargo() {
 func submitStaged(ctx context.Context, t *Tx, p *reflog.Proposal) (reflog.Position, error) {
 	if t.repo.uplink == nil {
 		defer limits.Spare(ctx)()
-		return t.repo.node.Submit(ctx, p, t.stage.Stage)
+		return t.submitLeased(ctx, p)
 	}
 	view, err := t.repo.progress.Applied(ctx, 0)
 	if err != nil {

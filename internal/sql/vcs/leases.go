@@ -11,59 +11,73 @@ import (
 )
 
 // A turn is only for fairness. A holder that may write the branch keeps it while it computes. One that may not, or that
-// waits for data, loses it by a deadline, and goes on without. Package uplink does the same to a follower that lags, or
+// waits for data or a link, loses it by a deadline, and goes on without. Package uplink does the same to a follower that lags, or
 // waits for its link or its disk. journal/a-turn-is-a-lease.md has the reasons.
 
 const (
 	leaseTime = 1500 * time.Millisecond
 	// shortestWait tells a read that has waited for another node from one that has found its chunk here.
 	shortestWait = time.Millisecond
+	// slowestShipping is in bytes a second. A shipment that is faster is taken to be bound by packing, which is work.
+	slowestShipping = 16 << 20
 )
 
-// leaseTurn takes the turn of a ref on a voter. The holders that may lose it by a deadline wait in lanes, one for each user or
-// follower, from each of which only one is in the branch's queue. So other writers do not wait out all their deadlines.
-func (t *Tx) leaseTurn(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
-	r, mayWrite, lane := t.repo, t.rights.On(ref) >= access.ReadWrite, "node "+t.forFollower
+// leaseTurn takes the turn of a ref on a voter. The holders that are likely to lose it by a deadline wait in lanes, one for each
+// user or follower, from each of which only one is in the branch's queue. So other writers do not wait out all their deadlines.
+func (t *Tx) leaseTurn(ctx context.Context, ref reflog.Ref) (turn heldTurn, err error) {
+	mayWrite, leave := t.rights.On(ref) >= access.ReadWrite, func() {}
 	if !mayWrite {
-		lane = "user " + t.rights.Name
-	} else if t.forFollower == "" {
-		return r.takeTurn(ctx, ref)
+		leave, err = t.repo.enterLane(ctx, "user "+t.rights.Name, ref)
+	} else if t.forFollower != "" {
+		leave, err = t.repo.enterLane(ctx, "node "+t.forFollower, ref)
 	}
-	q := r.lanes.join(reflog.Ref{Database: lane + "\x00" + ref.Database, Name: ref.Name})
-	if err := q.take(ctx); err != nil {
-		r.lanes.leave(q)
-		return heldTurn{}, err
-	}
-	turn, err := r.takeTurn(ctx, ref)
-	giveBack := turn.release
-	turn.release = sync.OnceFunc(func() {
-		if err == nil {
-			giveBack()
-		}
-		q.pass()
-		r.lanes.leave(q)
-	})
 	if err != nil {
-		turn.release()
 		return heldTurn{}, err
-	} else if !mayWrite {
-		turn = turn.lapsingAfter(leaseTime)
+	}
+	if turn, err = t.repo.takeTurn(ctx, ref); err != nil {
+		leave()
+		return heldTurn{}, err
+	}
+	giveBack := turn.release
+	turn.lapsed, turn.release = new(atomic.Bool), sync.OnceFunc(func() {
+		giveBack()
+		leave()
+	})
+	if !mayWrite {
+		turn.lapseAfter(leaseTime) // which does nothing once the turn has ended
 	}
 	return turn, nil
 }
 
-// lapsingAfter needs a turn whose release may be called twice.
-func (turn heldTurn) lapsingAfter(life time.Duration) heldTurn {
-	release, lapsed := turn.release, new(atomic.Bool)
-	timer := time.AfterFunc(life, func() {
-		lapsed.Store(true)
-		release()
-	})
-	turn.lapsed, turn.release = lapsed, func() {
-		timer.Stop()
-		release()
+func (r *Repo) enterLane(ctx context.Context, lane string, ref reflog.Ref) (leave func(), _ error) {
+	q := r.lanes.join(reflog.Ref{Database: lane + "\x00" + ref.Database, Name: ref.Name})
+	if err := q.take(ctx); err != nil {
+		r.lanes.leave(q)
+		return nil, err
 	}
-	return turn
+	return func() {
+		q.pass()
+		r.lanes.leave(q)
+	}, nil
+}
+
+// lapseAfter is for a turn from leaseTurn.
+func (turn heldTurn) lapseAfter(life time.Duration) *time.Timer {
+	return time.AfterFunc(life, func() {
+		turn.lapsed.Store(true)
+		turn.release()
+	})
+}
+
+// submitLeased is repo.Node's Submit. A big write loses its turns if it goes to the other voters too slowly. They keep its
+// chunks, so the next try sends only what is new.
+func (t *Tx) submitLeased(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
+	if size := t.stage.size(); size > maxQueuedBytes {
+		for _, turn := range t.turns {
+			defer turn.lapseAfter(leaseTime + time.Duration(size/slowestShipping)*time.Second).Stop()
+		}
+	}
+	return t.repo.node.Submit(ctx, p, t.stage.Stage)
 }
 
 // allowance is how much longer a holder of turns may wait for data. It is safe for concurrent use.

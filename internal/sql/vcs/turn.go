@@ -30,7 +30,7 @@ type heldTurn struct {
 	// lost is closed if the leader that gave the turn is gone, or has it back. It is nil for a turn of this voter's
 	// own queue.
 	lost <-chan struct{}
-	// lapsed is nil unless the turn ends at a deadline.
+	// lapsed is nil on a follower, and else says that a deadline has ended the turn.
 	lapsed *atomic.Bool
 }
 
