@@ -13,7 +13,9 @@ took a new view.
 
 **Fix.** Each try at a change of refs checks the locks on its own view, and its proposal watches the locked tables' branches
 (`sql/vcs/change.go`).
+`CREATE DATABASE` and `DROP DATABASE` had the same gap.
 
-**Test.** `TestNoProcedureCommitsPastAChangeOfALockedTable`, for seven calls, at a voter and at a follower.
+**Test.** `TestNoProcedureCommitsPastAChangeOfALockedTable`, for seven calls, at a voter and at a follower, and
+`TestNoDatabaseIsMadeOrDroppedPastAChangeOfALockedTable`.
 
 **Cost.** A merge under table locks does not use the branch's queue.

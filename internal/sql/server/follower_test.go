@@ -46,6 +46,7 @@ func TestAtAFollower(t *testing.T) {
 		TestAChangeAndItsResetBetweenTheCheckAndTheEntryClash,
 		TestAChangeAndItsResetClashAfterTheyArePruned,
 		TestNoProcedureCommitsPastAChangeOfALockedTable,
+		TestNoDatabaseIsMadeOrDroppedPastAChangeOfALockedTable,
 		TestATransactionCommitsAcrossAPromotion,
 
 		TestNoValueIsGivenTwice,

@@ -181,6 +181,18 @@ func TestNoProcedureCommitsPastAChangeOfALockedTable(t *testing.T) {
 	}
 }
 
+func TestNoDatabaseIsMadeOrDroppedPastAChangeOfALockedTable(t *testing.T) {
+	for _, statement := range []string{"DROP DATABASE db", "CREATE DATABASE other"} {
+		for table, want := range map[string]string{"t": "^error 1213", "u": "^$"} {
+			node := newNode(t)
+			c, rival := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
+			c.must("CREATE TABLE u LIKE t", "LOCK TABLES t WRITE")
+			onSubmit(node, func() { assert.Empty(t, rival.ask("INSERT INTO "+table+" VALUES (5, 50)")) })
+			assert.Regexp(t, want, c.ask(statement), "%s against a change of %s", statement, table)
+		}
+	}
+}
+
 func TestATransactionCommitsAcrossAPromotion(t *testing.T) {
 	for id, want := range map[int]string{1: "^error 1213", 2: "^$"} {
 		node := newNode(t)

@@ -25,8 +25,7 @@ func (t *Tx) CreateDatabase(ctx context.Context, name string, collation uint16, 
 		return err
 	}
 	update := reflog.Update{Name: refname.Branch(defaultbranch.Initial), Target: first.Addr}
-	_, err = t.submit(ctx, &reflog.Proposal{Database: name, Scope: reflog.CreateDatabase,
-		Updates: []reflog.Update{update}})
+	err = t.submitUnderLocks(ctx, reflog.Proposal{Database: name, Scope: reflog.CreateDatabase, Updates: []reflog.Update{update}})
 	if _, twin := errors.AsType[*reflog.TwinError](err); twin || errors.Is(err, reflog.ErrDatabaseExists) {
 		return fmt.Errorf("database %s %w", name, ErrExists)
 	}
@@ -43,6 +42,22 @@ func (t *Tx) DropDatabase(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	_, err = t.submit(ctx, &reflog.Proposal{Database: name, Scope: reflog.DropDatabase})
-	return err
+	return t.submitUnderLocks(ctx, reflog.Proposal{Database: name, Scope: reflog.DropDatabase})
+}
+
+// submitUnderLocks is for a proposal that is the same on any view, and depends only on the session's table locks.
+func (t *Tx) submitUnderLocks(ctx context.Context, p reflog.Proposal) error {
+	defer t.releaseTurns()
+	return t.persist(ctx, func() error {
+		if err := t.owner.HoldLocks(ctx); err != nil {
+			return err
+		}
+		c := &change{Tx: t, proposal: p}
+		err := c.send(ctx)
+		if conflict, moved := conflictIn(err); moved && len(c.proposal.Watches) > 0 {
+			t.forget()
+			return tryAgain{conflict.Ref}
+		}
+		return err
+	})
 }
