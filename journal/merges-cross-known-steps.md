@@ -38,12 +38,19 @@ formula's results are values like any other: it refused each new row across an e
 `TestAMergeEqualsTakingTheRowsThroughTheSameStepsOrClashes` runs one to four random steps on one side, directly, by a merge or by a squash, and some on both. Its oracle runs
 the same statements on the other side's rows. A third of its histories have only listed steps, and must merge with no flag unless they write to a dropped column.
 
-Of 4,500 histories, 2,963 merged rightly, 1,484 clashed, 53 could not run, and none was wrong.
+Of 4,500 histories, 2,963 merged rightly, 1,484 clashed, 53 could not run, and none was wrong. Before the change, 8 of the first 300 failed.
 
 ## Cost
 
 A new row with a value in a dropped column needs `--column=TABLE.OLD=`, and so does the revert of a delete from before the drop. A column that was rebuilt
 by a copy needs `--column=TABLE.OLD=OLD`. The flag is not stored, so each branch that is older than the migration needs it once.
+
+Three runs each, alternating, on three shared cores:
+
+| | Before | After |
+|---|--:|--:|
+| One new row across a `DROP` from 262,144 rows; now refused, and run again with the flag | 263 to 332 ms | 3.9 to 5.6 ms |
+| A merge of one row, with no migration | 1.4 to 1.8 ms | 1.4 to 1.7 ms |
 
 ## Corner cases
 

@@ -13,4 +13,4 @@
 
 **Test.** `TestACheckAndAFormulaSeeADocumentAsItIsStored`.
 
-**Cost.** A check that reads a built document parses its text again.
+**Cost.** A check that reads a built document parses its text again. To insert 100,000 such rows took 486 to 642 ms before and 454 to 612 ms after, in three runs each.

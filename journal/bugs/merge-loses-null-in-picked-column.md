@@ -9,8 +9,8 @@
 
 **Cause.** The base's rows got a value that no row had begun with, and an edit to that value looked like none.
 
-**Fix.** A start is unknown if the default varies, differs between the sides, or has been through a type in which it gives another value. Cells that differ there clash, and a winner settles them. If only one side has such a column and its start is not a varying default, a delete clashes. An `ENUM` starts with the member that was first when it was added.
+**Fix.** A start is unknown if the default varies, differs between the sides, or has been through a type in which it gives another value. Cells that differ there clash, and a winner settles them. If only one side has such a column, a delete clashes; with a varying default, only if the cell is not what it was in the commit that added the column. An `ENUM` starts with the member that was first when it was added.
 
-**Test.** `TestNoEditIsLostInAColumnThatBothSidesAddedWithAnUnknownStart`.
+**Test.** `TestNoEditIsLostInAColumnThatBothSidesAddedWithAnUnknownStart` and `TestADeleteClashesWithAnEditOfAColumnWhoseDefaultVaries`.
 
 **Cost.** The preview counts such a clash as one of the schema. No side can win it if the other has deleted the row and the winner has the `NULL`.

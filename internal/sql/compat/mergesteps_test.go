@@ -142,6 +142,19 @@ func TestNoEditIsLostInAColumnThatBothSidesAddedWithAnUnknownStart(t *testing.T)
 	forked{one: emptied, other: steps("DELETE FROM t WHERE id = 2"), clash: "one side deleted it"}.checkByEachRoute(t, server, pairs...)
 }
 
+func TestADeleteClashesWithAnEditOfAColumnWhoseDefaultVaries(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, key := range pairingKeys {
+		for _, value := range []string{"NULL", "2"} {
+			work := steps(alter("ADD c DOUBLE DEFAULT (RAND())"), "UPDATE t SET c = "+value+" WHERE id = 1")
+			for _, more := range [][]string{nil, steps(alter("ADD KEY (a)"))} {
+				forked{one: work, other: append(more, "DELETE FROM t WHERE id = 1"), clash: "the other changed c"}.check(t, server, pairsWith(key)...)
+				forked{one: work, other: append(more, "DELETE FROM t WHERE id = 2"), rows: "1,10,20," + value}.check(t, server, pairsWith(key)...)
+			}
+		}
+	}
+}
+
 func TestNoChangeCrossesAKeyThatWasReplaced(t *testing.T) {
 	server := compattest.Ours(t)
 	const refused = "dropped or replaced id"
@@ -213,6 +226,10 @@ func TestAMergedRowGetsAFormulaOfTheColumnsThatItReadsNow(t *testing.T) {
 			rows: "1,10,5,6; 2,30,40,41"}.check(t, server, base...)
 	}
 	forked{one: work, other: steps("INSERT INTO t (id, a, b) VALUES (2, 30, 20)"), clash: "duplicate unique key"}.check(t, server, base...)
+	forked{
+		one:   steps(work[0], work[1], alter("MODIFY f CHAR(9) AS (LOWER(a)) STORED")),
+		other: steps("INSERT INTO t (id, a, b) VALUES (2, 'Roma', 'Rome')"), rows: "2,Roma,Rome,rome",
+	}.checkByEachRoute(t, server, "CREATE TABLE t (id INT PRIMARY KEY, a CHAR(9), b CHAR(9), f CHAR(9) AS (LOWER(a)) STORED)")
 	conn := migratedAndEdited(t, server, base, steps(alter("ADD c INT")), "INSERT INTO t (id, a, b) VALUES (2, 30, 40)")
 	conn.Must(t, "CALL dolt_merge('edit', '--column=t.a=b', '--column=t.b=a')")
 	assert.Equal(t, "40,41", conn.Ask("SELECT a, f FROM t WHERE id = 2"))

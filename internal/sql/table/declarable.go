@@ -3,7 +3,6 @@ package table
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,25 +22,18 @@ import (
 type fault struct {
 	tag  uint64
 	rule string
+	err  error
 }
 
 // CheckDefinition refuses a changed definition that CREATE TABLE would refuse. A fault that an earlier one has stays, so
 // that its table can still be changed.
-func CheckDefinition(ctx *sql.Context, next *layout.Layout, earlier ...*layout.Layout) error {
-	for found, err := range faultsOf(next) {
-		hasIt := func(old *layout.Layout) bool {
-			for known := range faultsOf(old) {
-				if known == found {
-					return true
-				}
-			}
-			return false
-		}
-		if !slices.ContainsFunc(earlier, hasIt) {
-			return err
+func CheckDefinition(ctx *sql.Context, next *layout.Layout, earlier ...*layout.Layout) (err error) {
+	for _, found := range faultsOf(next) {
+		isIt := func(known fault) bool { return known.tag == found.tag && known.rule == found.rule }
+		if !slices.ContainsFunc(earlier, func(old *layout.Layout) bool { return slices.ContainsFunc(faultsOf(old), isIt) }) {
+			return found.err
 		}
 	}
-	var err error
 	for _, old := range earlier {
 		if err = checkAgainstQueries(ctx, old, next); err == nil {
 			break
@@ -50,22 +42,20 @@ func CheckDefinition(ctx *sql.Context, next *layout.Layout, earlier ...*layout.L
 	return err
 }
 
-func faultsOf(l *layout.Layout) iter.Seq2[fault, error] {
-	return func(yield func(fault, error) bool) {
-		for i := range l.Columns {
-			if rule, err := columnFault(&l.Columns[i]); err != nil && !yield(fault{l.Columns[i].Tag, rule}, err) {
-				return
-			}
+func faultsOf(l *layout.Layout) (faults []fault) {
+	for i := range l.Columns {
+		if rule, err := columnFault(&l.Columns[i]); err != nil {
+			faults = append(faults, fault{l.Columns[i].Tag, rule, err})
 		}
-		for _, index := range l.Indexes {
-			for part, at := range index.Declared {
-				rule, err := indexFault(index, part, &l.Columns[at])
-				if err != nil && !yield(fault{l.Columns[at].Tag, rule}, fmt.Errorf("index %s: %w", index.Name, err)) {
-					return
-				}
+	}
+	for _, index := range l.Indexes {
+		for part, at := range index.Declared {
+			if rule, err := indexFault(index, part, &l.Columns[at]); err != nil {
+				faults = append(faults, fault{l.Columns[at].Tag, rule, fmt.Errorf("index %s: %w", index.Name, err)})
 			}
 		}
 	}
+	return faults
 }
 
 var clock = regexp.MustCompile(`(?i)^(?:current_timestamp|now)(?:\((\d*)\))?$`)

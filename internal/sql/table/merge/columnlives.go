@@ -40,6 +40,9 @@ type columnLife struct {
 	start string
 	// bornInto is the last version of its table without it. It is nil if the table has always had it.
 	bornInto *table.Contents
+	// bornIn is then the first version with it, at the position bornAt.
+	bornIn *table.Contents
+	bornAt int
 	// again counts the columns of its name that were born on the way before it.
 	again int
 }
@@ -185,6 +188,7 @@ func (l *columnLives) become(later *table.Contents, sources []int, leg Leg) {
 			next[i].retype(&l.table.Layout.Columns[sources[i]], column, leg)
 		default:
 			next[i] = birth
+			next[i].bornIn, next[i].bornAt = later, i
 		}
 		if name := strings.ToLower(column.Name); name != next[i].name() {
 			next[i].names = append(slices.Clip(next[i].names), name)

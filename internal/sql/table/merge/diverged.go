@@ -333,7 +333,7 @@ func (d *divergence) migrate(ctx *sql.Context, m migration) error {
 	}
 	d.byUs, d.byThem = d.byUs.carriedOver(d.base.Layout, d.ours.Layout, common, own), kinship{}
 	d.base, d.ours, d.theirs, d.placeholders = base, ours, theirs, m.placeholders
-	clear(d.lastRows)
+	clear(d.pastRows)
 	return nil
 }
 

@@ -134,12 +134,8 @@ func (r *rowMerger) editedBeforeLoss(ctx *sql.Context, k *kinship, row layout.Ro
 	if last == nil || r.base.Layout.Columns[source].Generated {
 		return false, nil
 	}
-	rows, known := r.lastRows[last]
-	if !known {
-		rows = r.newBaseRows(last.before, findStandIn(r.base, last.before, last.before))
-		r.lastRows[last] = rows
-	}
-	if l := last.before.Layout; !rows.keepsKeys && (!hasKeyOf(l, r.base.Layout) || !table.ShareTag(l, r.base.Layout)) {
+	rows, isComparable := r.rowsOfVersion(last.before)
+	if !isComparable {
 		return true, nil
 	}
 	own, err := rows.find(ctx, row)
@@ -155,14 +151,50 @@ func (r *rowMerger) editedBeforeLoss(ctx *sql.Context, k *kinship, row layout.Ro
 	return !kept, err
 }
 
+// rowsOfVersion takes one that a side has had on its way. It is not comparable if the base's rows cannot be found there.
+func (r *rowMerger) rowsOfVersion(version *table.Contents) (rows baseRows, isComparable bool) {
+	rows, known := r.pastRows[version]
+	if !known {
+		rows = r.newBaseRows(version, findStandIn(r.base, version, version))
+		r.pastRows[version] = rows
+	}
+	return rows, rows.keepsKeys || hasKeyOf(version.Layout, r.base.Layout) && table.ShareTag(version.Layout, r.base.Layout)
+}
+
+// editedSinceBirth takes a row of the base, and our cell of it in a new column whose default varies. Only the first version
+// with that column knows what the cell began with.
+func (r *rowMerger) editedSinceBirth(ctx *sql.Context, row layout.Row, ours cell) (bool, error) {
+	life := &r.byUs.columns[ours.at]
+	if life.bornIn == nil {
+		return false, nil
+	}
+	rows, isComparable := r.rowsOfVersion(life.bornIn)
+	if !isComparable {
+		return false, nil
+	}
+	first, err := rows.find(ctx, row)
+	if err != nil || !first.Exists() {
+		return false, err
+	}
+	kept, err := ours.holds(ctx, cell{rows.to, life.bornAt, first})
+	return !kept, err
+}
+
 // refuseDeleteOfHiddenEdit takes a row as the base stores it, which theirs has deleted and ours seems to have left alone.
-func (r *rowMerger) refuseDeleteOfHiddenEdit(ctx *sql.Context, row layout.Row) error {
+func (r *rowMerger) refuseDeleteOfHiddenEdit(ctx *sql.Context, row, ours layout.Row) error {
 	const deleted = "one side deleted it and the other may have changed it: "
 	if len(r.unstarted) > 0 {
 		return rowClash(deleted + "it is not known what " + r.ours.Layout.Columns[r.unstarted[0]].Name + " began with")
 	}
 	if err := r.refuseLostValues(ctx, r.lost, layout.Row{}, row); isConflict(err) && len(r.gained) > 0 {
 		return rowClash(deleted + "it has lost a column and gained another" + r.adviceOnMoves)
+	}
+	for _, at := range r.gained {
+		if first := &r.start.Layout.Columns[at]; first.Default == "" || !hasVaryingDefault(first) {
+			continue
+		} else if edited, err := r.editedSinceBirth(ctx, row, cell{r.writer.Coder, at, ours}); err != nil || edited {
+			return cmp.Or(err, error(rowClash("one side deleted it and the other changed "+first.Name)))
+		}
 	}
 	for _, source := range r.lost {
 		old := &r.base.Layout.Columns[source]

@@ -201,7 +201,7 @@ func (r *rowMerger) rewrittenTwice(ctx *sql.Context) (bool, error) {
 	if err := cmp.Or(beforeErr, afterErr); err != nil || after > before || after == 0 {
 		return after > before, err
 	}
-	whole, trial := *r.merger, rowMerger{trio: r.trio, lastRows: map[*buriedColumn]baseRows{}}
+	whole, trial := *r.merger, rowMerger{trio: r.trio, pastRows: map[*table.Contents]baseRows{}}
 	whole.shape, trial.merger = nil, &whole
 	if _, err := trial.retag(); err != nil {
 		return false, err

@@ -274,7 +274,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 
 // mergeChanged merges a table that both sides have changed.
 func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
-	r := &rowMerger{trio: stored, counterTags: counterTagsOf(stored), lastRows: map[*buriedColumn]baseRows{}}
+	r := &rowMerger{trio: stored, counterTags: counterTagsOf(stored), pastRows: map[*table.Contents]baseRows{}}
 	if m.mode == MergeBranches && table.SameContents(r.ours, r.theirs) {
 		if twice, err := r.changedTwice(ctx); err != nil || !twice {
 			return err

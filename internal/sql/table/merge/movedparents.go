@@ -44,11 +44,17 @@ func (m *merger) refuseMovedParents(ctx *sql.Context, l *table.Link) error {
 	byNames := l.Key // which a reload keeps, unlike the tags
 	byNames.Child, byNames.Parent = l.Resolved().Child, l.Resolved().Parent
 	byNames.Child.Tags, byNames.Parent.Tags = nil, nil
-	for link, side := range map[**table.Link]*table.RootValue{&p.base: m.base, &p.replaced: replacer, &p.kept: other} {
-		if *link, _ = m.at(side).LinkOf(ctx, byNames); *link == nil || !(*link).Parent.HasTypesOf(l.Parent) {
+	var links [3]*table.Link
+	for i, side := range []*table.RootValue{m.base, replacer, other} {
+		if _, _, err := m.at(side).Find(ctx, l.Child.Name); err != nil && !table.IsBadDefinition(err) {
+			return err
+		}
+		// With both tables read, an error says only that the side could not have the key.
+		if links[i], _ = m.at(side).LinkOf(ctx, byNames); links[i] == nil || !links[i].Parent.HasTypesOf(l.Parent) {
 			return ctx.Err()
 		}
 	}
+	p.base, p.replaced, p.kept = links[0], links[1], links[2]
 	if m.winners[strings.ToLower(l.Child.Name)] == winner || !table.SameContents(p.base.Parent.Table, t.base) {
 		return nil
 	}

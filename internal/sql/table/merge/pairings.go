@@ -176,6 +176,9 @@ const maxAdvised = 4
 
 // advise finds the words that name the flag for each column in doubt.
 func (t *trio) advise() {
+	if t.byUs.sources == nil {
+		return
+	}
 	base, advised := t.base.Layout, 0
 	t.advice = map[uint64]string{}
 	for k, side := range t.sides {

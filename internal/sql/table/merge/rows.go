@@ -34,8 +34,8 @@ type rowMerger struct {
 	counterTags []uint64
 	// lost has the columns of the base that ours has lost while theirs has them, and gained the new ones of ours.
 	lost, gained []int
-	// lastRows is for editedBeforeLoss.
-	lastRows map[*buriedColumn]baseRows
+	// pastRows is for rowsOfVersion.
+	pastRows map[*table.Contents]baseRows
 	// unstarted has the columns that only ours has, and of which it is not known what the rows began with.
 	unstarted []int
 	// start gives the columns that ours has added the values that they began with.
@@ -350,7 +350,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		return ours, merged, err
 	}
 	if !theirs.Exists() && table.SameRow(ours, base) {
-		if err := r.refuseDeleteOfHiddenEdit(ctx, was); err != nil {
+		if err := r.refuseDeleteOfHiddenEdit(ctx, was, ours); err != nil {
 			return ours, merged, err
 		}
 	}
