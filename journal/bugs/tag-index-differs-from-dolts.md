@@ -10,7 +10,7 @@
 **Cause.** Such a key is a `TEXT`. Dolt spells it as a `VARCHAR` in every index that is not unique, and we did so only with a prefix.
 
 **Fix.** Dolt's rule is followed. The schema does not say who wrote a tree, so the keys do: the earlier spelling begins with a zero, and the present one ends with it. Before such
-an index is edited or merged, a sum over its tree looks for the earlier one, and the tree is written again if it has any. The index is not searched here, as before.
+an index is edited or merged, a sum over its tree looks for the earlier one, and it is built again from the rows if it has any. The index is not searched here, as before.
 
 **Test.** `TestATextKeyIsSpeltAsDoltSpellsIt` and `TestAWriteRespellsTheKeysOfAnEarlierRelease` in `internal/sql/table`.
 

@@ -3,6 +3,9 @@ package compat_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -31,4 +34,30 @@ func TestACollationPairsOnlyTheLettersThatItKnows(t *testing.T) {
 		afterWrite("CREATE INDEX capitals ON t ((UPPER(name)))", "SELECT id FROM t WHERE UPPER(name) = UPPER('თბილისი')", "1"),
 		afterWrite("ALTER TABLE t ADD up VARCHAR(20) AS (UPPER(name)) STORED", "SELECT id FROM t WHERE up = UPPER('თბილისი')", "1"),
 	)
+}
+
+func TestAStatementHasTheLettersOfItsTablesDefinitions(t *testing.T) {
+	setup := []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(20), up VARCHAR(20) AS (UPPER(name)) STORED)",
+		"CREATE TABLE d (name VARCHAR(20), up VARCHAR(20) DEFAULT (UPPER(name)))", "CREATE TABLE wanted (name VARCHAR(20))",
+		"CREATE TABLE c (name VARCHAR(20), CHECK (name = UPPER(name)))",
+		"INSERT INTO t (id, name) VALUES (1, 'თბილისი')", "INSERT INTO d (name) SELECT name FROM t", "INSERT INTO wanted SELECT name FROM t",
+	}
+	compattest.Run(t, setup,
+		asked("SELECT COUNT(*) FROM wanted WHERE UPPER(name) IN (SELECT up FROM t)", "1"),
+		asked("SELECT COUNT(*) FROM d WHERE up = UPPER(name)", "1"),
+		afterWrite("DELETE FROM t WHERE up NOT IN (SELECT UPPER(name) FROM wanted)", "SELECT id FROM t", "1"),
+		afterWrite("INSERT INTO c VALUES (UPPER('თბილისი'))", "SELECT COUNT(*) FROM c", "1"),
+		afterWrite("INSERT INTO c SELECT UPPER(name) FROM wanted", "SELECT COUNT(*) FROM c", "1"),
+	)
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, append(setup, "SET @sought = UPPER('თბილისი')")...)
+	knownbug.Open(t, "upper-misses-formula-across-subquery", "Not equal", func(t require.TestingT) {
+		require.Equal(t, "1", conn.Ask("SELECT id FROM t WHERE up = @sought"))
+	})
+}
+
+func TestABlankTextIsZeroWithoutAWarning(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (lanes VARCHAR(9), CHECK (lanes >= 0))", "INSERT INTO t VALUES (' '), ('3')"},
+		afterWrite("DELETE FROM t WHERE lanes > 2", "SELECT COUNT(*) FROM t", "1"))
 }

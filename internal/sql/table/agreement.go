@@ -39,15 +39,16 @@ func (a *agreement) Passed() bool { return a.passed.Load() }
 
 func (a *agreement) Run(ctx context.Context, storage *edits.Storage, entries tree.Tree) error {
 	rows := tree.Tree{Source: storage.Source, Layout: a.layout.Primary.TreeLayout(storage), Root: a.rows}
-	if entries.Count() != rows.Count() {
+	h := newEntryHasher(ctx, a.layout, a.index, storage)
+	h.skipsNulls = entries.Count() < rows.Count() && a.layout.MayBeShort(a.index)
+	if entries.Count() != rows.Count() && !h.skipsNulls {
 		return a.refusal(fmt.Sprintf("%d entries for %d rows", entries.Count(), rows.Count()))
 	}
-	h := newEntryHasher(ctx, a.layout, a.index, storage)
-	wanted, err := rows.Sum(ctx, tree.Measure{ID: a.measureID("rows"), Of: h.ofRow})
+	wanted, err := rows.Sum(ctx, tree.Measure{ID: a.measureID("rows", h), Of: h.ofRow})
 	if err != nil {
 		return err
 	}
-	found, err := entries.Sum(ctx, tree.Measure{ID: a.measureID("entries"), Of: h.ofEntry})
+	found, err := entries.Sum(ctx, tree.Measure{ID: a.measureID("entries", h), Of: h.ofEntry})
 	if err != nil {
 		return err
 	} else if found != wanted {
@@ -57,7 +58,10 @@ func (a *agreement) Run(ctx context.Context, storage *edits.Storage, entries tre
 	return nil
 }
 
-func (a *agreement) measureID(side string) chunk.Addr {
+func (a *agreement) measureID(side string, h *entryHasher) chunk.Addr {
+	if h.skipsNulls {
+		side += " without nulls"
+	}
 	return serial.Format{}.Hash(fmt.Appendln(nil, a.layout.Addr, side, a.index.Name))
 }
 
@@ -74,6 +78,8 @@ type entryHasher struct {
 	index *layout.Index
 	// computed is empty unless the index is searched. Dolt may compute the virtual columns of another differently.
 	computed []int
+	// skipsNulls leaves out the keys that a short index may lack.
+	skipsNulls bool
 
 	// Scratch space.
 	values sql.Row
@@ -121,6 +127,9 @@ func (h *entryHasher) ofEntry(stored tree.Entry) ([]byte, error) {
 
 // ofKey goes by the spelling of a text, which a read may take from the index, and by the value of any other field.
 func (h *entryHasher) ofKey(key tuple.Tuple) ([]byte, error) {
+	if h.skipsNulls && h.index.HasNull(key) {
+		return nil, nil
+	}
 	h.hashed = h.hashed[:0]
 	for i := range h.index.Fields {
 		part := &h.index.Fields[i]

@@ -60,7 +60,7 @@ func (t *Table) reindexed(ctx *sql.Context, table *Contents, l *layout.Layout) (
 		})
 		var entries edits.Map
 		// An index that comes into doubt has never been compared with the rows, and would be sealed with its next edit.
-		if same >= 0 && !table.Layout.Indexes[same].IsShort &&
+		if same >= 0 && !table.Layout.Indexes[same].NeedsBuilding &&
 			(table.Layout.MayDisagree(table.Layout.Indexes[same]) || !next.Layout.MayDisagree(index)) {
 			entries, err = t.keepIndex(ctx, table.Maps[1+same], next.Layout, index)
 		} else {

@@ -162,5 +162,5 @@ func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Ad
 		table.Maps = append(table.Maps, edits.FromAddr(root, agreementOf(l, index, rows.Root)))
 	}
 	table.heed(message.Seal)
-	return table, table.noteShortIndexes(ctx, source)
+	return table, table.noteMiscountedIndexes(ctx, source)
 }

@@ -102,7 +102,7 @@ func (c *Contents) store(ctx context.Context, storage *edits.Storage) (*Contents
 	if err != nil {
 		return nil, err
 	}
-	if err := c.noteShortIndexes(ctx, storage.Source); err != nil {
+	if err := c.noteMiscountedIndexes(ctx, storage.Source); err != nil {
 		return nil, err
 	}
 	c.storedSeal = c.seal()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -71,6 +72,11 @@ func TestAWriteRespellsTheKeysOfAnEarlierRelease(t *testing.T) {
 		want := leadingFields(f, f.Commit(filled("").MustFlush(), writes...))
 		require.Len(t, want, rows-5)
 		require.Equal(t, want, leadingFields(f, f.Commit(earlier, writes...)), collation)
+
+		// Dolt finds no key in the earlier spelling, and so leaves it when it deletes the row.
+		haunted := withEntries(f, earlier, 0, func(entries []tree.Entry) []tree.Entry { return entries[1:] })
+		restart(f)
+		require.Equal(t, want, leadingFields(f, f.Commit(haunted, writes...)), collation)
 	}
 }
 

@@ -38,10 +38,14 @@ func (t *Table) writable(ctx *sql.Context) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.Root.checkWritable(ctx, t.name, table); err != nil || table.Layout.Whole == nil {
+	if err := t.Root.checkWritable(ctx, t.name, table); err != nil {
 		return table, err
 	}
-	return t.completeIndexes(ctx, table)
+	whole, err := t.Root.WithWholeIndexes(ctx, t.name, table)
+	if err == nil && whole != table {
+		t.Root.Set(t.name, whole)
+	}
+	return whole, err
 }
 
 // Truncate implements sql.TruncateableTable.

@@ -143,7 +143,7 @@ func (e *LinkEnd) chooseIndex(stored string) int {
 			index.Fields[:len(e.Columns)], e.Columns,
 			func(field layout.KeyField, column int) bool { return field.Column == column && field.IsWhole() })
 		switch {
-		case !startsWithColumns || !index.Searchable:
+		case !startsWithColumns || !index.Searchable && !e.missesNoRowIn(index):
 		case index.Name == stored:
 			return i
 		case best < 0 || e.isUniqueIn(index) && !e.isUniqueIn(e.Table.Index(best)):
@@ -151,6 +151,12 @@ func (e *LinkEnd) chooseIndex(stored string) int {
 		}
 	}
 	return best
+}
+
+// missesNoRowIn is for an index that starts with the columns. A foreign key never seeks a NULL in them.
+func (e *LinkEnd) missesNoRowIn(index *layout.Index) bool {
+	isNullable := func(position int) bool { return e.Table.Layout.Columns[position].Nullable }
+	return index.LacksOnlyNulls && !slices.ContainsFunc(index.Declared[min(len(e.Columns), len(index.Declared)):], isNullable)
 }
 
 func (e *LinkEnd) isUniqueIn(index *layout.Index) bool {

@@ -266,6 +266,9 @@ func TestAUniqueIndexWithoutItsNullsIsTakenAndMadeAgain(t *testing.T) {
 			require.Equal(t, want, f.Open(pulled).Ask(query), query)
 		}
 		require.Contains(t, f.Open(pulled).Ask("INSERT INTO t VALUES (5, 'a', 0)"), "duplicate")
+		s := f.Open(pulled)
+		s.Must("CREATE TABLE c (code VARCHAR(9), FOREIGN KEY (code) REFERENCES t (code)) COLLATE "+collation, "INSERT INTO c VALUES ('b')")
+		require.Contains(t, s.Ask("INSERT INTO c VALUES ('x')"), "cannot add or update")
 		for _, write := range []string{"UPDATE t SET n = 1 WHERE code IS NULL", "ALTER TABLE t ADD KEY (n)", "DELETE FROM t WHERE id = 2"} {
 			mended := f.Commit(pulled, write)
 			require.Equal(t, f.Commit(whole, write), mended, write)

@@ -174,7 +174,7 @@ func LeadingNumber(text string) (_ *apd.Decimal, isWhole bool) {
 
 func warnedPrefix(ctx *sql.Context, pattern *regexp.Regexp, text string) string {
 	number, whole := prefix(pattern, text)
-	if !whole && text != "" && ctx != nil && ctx.Session != nil {
+	if !whole && strings.TrimSpace(text) != "" && ctx != nil && ctx.Session != nil {
 		ctx.Warn(mysql.ERTruncatedWrongValue, "'%.128s' is not wholly a number", text)
 	}
 	return number

@@ -1,6 +1,7 @@
 package functions
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,35 +109,78 @@ var pairedAfterUnicode3 = &unicode.RangeTable{
 	R32: []unicode.Range32{{Lo: 0x10400, Hi: 0x1044F, Stride: 1}},
 }
 
-// agreeWithFormulas gives a statement the letters of the formulas in the tables that it reads. Otherwise UPPER(?) would miss the
-// rows that a column or an index has under UPPER(name).
+// agreeWithFormulas gives a whole statement the letters of the formulas, defaults and checks in the tables that it names. Otherwise
+// UPPER(?) would miss the rows that a column or an index has under UPPER(name).
 func agreeWithFormulas(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	changesCase := func(column *sql.Column) bool {
-		return column.Generated != nil && callOfCase.MatchString(column.Generated.String())
-	}
 	hasCall := func(node sql.Node) bool {
 		return slices.ContainsFunc(plantree.ExpressionsOf(node), func(e sql.Expression) bool { return plantree.HasPart(ctx, e, ChangesCase) })
 	}
-	if !plantree.HasNode(root, hasCall) || !plantree.HasNode(root, func(node sql.Node) bool {
-		return plantree.IsOfNodeType[*plan.ResolvedTable](node) && slices.ContainsFunc(node.Schema(ctx), changesCase)
-	}) {
+	if !inStatement(ctx, root, hasCall) || !inStatement(ctx, root, func(node sql.Node) bool { return definesCases(ctx, node) }) {
 		return root, transform.SameTree, nil
 	}
+	widened, err := withTodaysLetters(ctx, root)
+	return widened, transform.TreeIdentity(plantree.IsSameScalar(widened, root)), err
+}
+
+// inStatement is plantree.HasNode for subqueries and the source of an INSERT too.
+func inStatement(ctx *sql.Context, root sql.Node, is func(sql.Node) bool) bool {
+	return plantree.HasNode(root, func(node sql.Node) bool {
+		if insert, ok := node.(*plan.InsertInto); is(node) || ok && inStatement(ctx, insert.Source, is) {
+			return true
+		}
+		return slices.ContainsFunc(plantree.ExpressionsOf(node), func(e sql.Expression) bool {
+			return e != nil && transform.InspectExpr(ctx, e, func(ctx *sql.Context, e sql.Expression) bool {
+				query, ok := e.(*plan.Subquery)
+				return ok && inStatement(ctx, query.Query, is)
+			})
+		})
+	})
+}
+
+func definesCases(ctx *sql.Context, node sql.Node) bool {
+	table, ok := node.(*plan.ResolvedTable)
+	if !ok {
+		return false
+	}
+	var checks []sql.CheckDefinition
+	if checked, ok := table.UnderlyingTable().(sql.CheckTable); ok {
+		checks, _ = checked.GetChecks(ctx) // a table that cannot list them takes no write
+	}
+	return slices.ContainsFunc(checks, func(check sql.CheckDefinition) bool { return callOfCase.MatchString(check.CheckExpression) }) ||
+		slices.ContainsFunc(table.Schema(ctx), func(column *sql.Column) bool {
+			formula := cmp.Or(column.Generated, column.Default)
+			return formula != nil && callOfCase.MatchString(formula.String())
+		})
+}
+
+func withTodaysLetters(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
 	var widen plantree.Replacer
 	widen = func(e sql.Expression) (sql.Expression, error) {
+		if query, ok := e.(*plan.Subquery); ok {
+			body, err := withTodaysLetters(ctx, query.Query)
+			if err != nil || plantree.IsSameScalar(body, query.Query) {
+				return nil, err
+			}
+			return query.WithQuery(body), nil
+		}
 		if call, ok := e.(*FormulaCall); !ChangesCase(e) || ok && call.cases != casesOfCollation {
 			return nil, nil
 		}
 		arguments, _, err := widen.InEach(ctx, e.Children())
 		return underRule(ctx, e.(sql.FunctionExpression).FunctionName(), arguments, casesOfLanguage), err
 	}
-	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-		if !hasCall(node) {
-			return node, transform.SameTree, nil
+	if insert, ok := node.(*plan.InsertInto); ok {
+		source, err := withTodaysLetters(ctx, insert.Source)
+		if err != nil {
+			return nil, err
+		} else if !plantree.IsSameScalar(source, insert.Source) {
+			node = insert.WithSource(source)
 		}
-		node, err := widen.InNode(ctx, node)
-		return node, transform.NewTree, err
-	})
+	}
+	if node, err = widen.InNode(ctx, node); err != nil {
+		return nil, err
+	}
+	return plantree.MapChildren(ctx, node, withTodaysLetters)
 }
 
 var callOfCase = regexp.MustCompile(`(?i)\b(` + strings.Join(caseFunctions, "|") + `)\(`)

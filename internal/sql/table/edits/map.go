@@ -132,9 +132,6 @@ func (m Map) Unchecked(ctx context.Context, storage *Storage, index *layout.Inde
 // Sorted is Tree for a search or an edit, since another release of Dolt may have ordered it otherwise.
 func (m Map) Sorted(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
 	t, err := m.Tree(ctx, storage, index)
-	if err == nil && index.HasUnmarked {
-		t, err = respelt(ctx, storage, index, t)
-	}
 	if err != nil {
 		return t, err
 	}

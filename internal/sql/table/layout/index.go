@@ -41,10 +41,12 @@ type Index struct {
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
 	HasLargeField bool
-	// HasUnmarked reports that some field IsUnmarked. A stored tree may have it in another spelling: see Respelt.
+	// HasUnmarked reports that some field IsUnmarked. A stored tree may have it in another spelling: see HasEarlierSpelling.
 	HasUnmarked bool
-	// IsShort reports that the tree is known to lack the entries of some rows. It is then not Searchable.
-	IsShort bool
+	// NeedsBuilding reports that the tree is known not to have just the entries of the rows. It is then not Searchable.
+	NeedsBuilding bool
+	// LacksOnlyNulls is for such a tree that would be Searchable, and has the entry of each row without a NULL in it.
+	LacksOnlyNulls bool
 	// ScattersEquals reports that the order of a unique index does not lead to the keys that SQL calls equal to a given one.
 	ScattersEquals bool
 	// ConflatesUnequals reports that it is in the order of a collation which takes for equal some keys that SQL does not.
@@ -354,22 +356,15 @@ func (ix *Index) FieldOf(column int) int {
 	return slices.IndexFunc(ix.Fields, func(f KeyField) bool { return f.Column == column && f.IsWhole() })
 }
 
-// Respelt gives a key that a release up to 10173b19 stored as it is spelt now, and nil for any other. Those releases spelt an
-// unmarked field as a row does, with a zero before its content instead of after it.
-func (ix *Index) Respelt(key tuple.Tuple) tuple.Tuple {
-	var fields [][]byte
+// HasEarlierSpelling reports whether a release up to 10173b19 has stored a key. Those spelt an unmarked field as a row does,
+// with a zero before its content instead of after it.
+func (ix *Index) HasEarlierSpelling(key tuple.Tuple) bool {
 	for i, part := range ix.Fields {
 		if field := key.Field(i); part.IsUnmarked && len(field) > 1 && field[0] == tuple.InlineMarker && field[len(field)-1] != 0 {
-			for len(fields) < len(ix.Fields) {
-				fields = append(fields, key.Field(len(fields)))
-			}
-			fields[i] = slices.Concat(field[1:], []byte{0})
+			return true
 		}
 	}
-	if fields == nil {
-		return nil
-	}
-	return tuple.Append(nil, fields...)
+	return false
 }
 
 // MayBeShort picks an index from which Dolt's merge leaves out the rows with a NULL, if only one side had that index.
@@ -378,14 +373,14 @@ func (l *Layout) MayBeShort(index *Index) bool {
 		slices.ContainsFunc(index.Declared, func(position int) bool { return l.Columns[position].Nullable })
 }
 
-// WithShortIndexes gives the same schema for a version in which the indexes at some positions lack rows.
-func (l *Layout) WithShortIndexes(positions []int) *Layout {
-	short := *l
-	short.Whole, short.Indexes = cmp.Or(l.Whole, l), slices.Clone(l.Indexes)
+// WithIndexesToBuild gives the same schema for a version in which the indexes at some positions NeedsBuilding.
+func (l *Layout) WithIndexesToBuild(positions []int) *Layout {
+	unfinished := *l
+	unfinished.Whole, unfinished.Indexes = cmp.Or(l.Whole, l), slices.Clone(l.Indexes)
 	for _, i := range positions {
 		index := *l.Indexes[i]
-		index.IsShort, index.Searchable = true, false
-		short.Indexes[i] = &index
+		index.NeedsBuilding, index.LacksOnlyNulls, index.Searchable = true, index.Searchable || index.LacksOnlyNulls, false
+		unfinished.Indexes[i] = &index
 	}
-	return &short
+	return &unfinished
 }

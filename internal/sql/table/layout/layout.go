@@ -46,7 +46,7 @@ type Layout struct {
 	// MaxAutoIncrement is the largest value that that column holds.
 	MaxAutoIncrement uint64
 	HasVirtual       bool
-	// Whole is nil, unless this is the layout of a version whose indexes lack rows: see WithShortIndexes.
+	// Whole is nil, unless this is the layout of a version whose indexes are not all whole: see WithIndexesToBuild.
 	Whole *Layout
 	// HasFormula says that a column is generated, or has an expression for its default.
 	HasFormula bool

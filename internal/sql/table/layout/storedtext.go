@@ -3,6 +3,8 @@ package layout
 import (
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -72,15 +74,24 @@ func withoutQualifiers(text string) string {
 	tokens, rest := lex.Tokenize(text, sqlparser.ParserOptions{})
 	var kept []lex.Token
 	for i := 0; i < len(tokens); i++ {
-		if tokens[i].Kind == sqlparser.ID && i+2 < len(tokens) && tokens[i+1].Kind == '.' {
-			qualifier := tokens[i].Source
-			tokens[i+2].Source = qualifier[:len(qualifier)-len(strings.TrimLeft(qualifier, " "))] + tokens[i+2].Source
+		spaces := tokens[i].Source[:len(tokens[i].Source)-len(strings.TrimLeft(tokens[i].Source, " "))]
+		switch {
+		case isName(tokens[i]) && i+2 < len(tokens) && tokens[i+1].Kind == '.':
 			i++
-		} else {
+			tokens[i+1].Source = spaces + tokens[i+1].Source
+		case isName(tokens[i]) && i+1 == len(tokens) && strings.HasPrefix(rest, "."): // where a name's first digit stops the scanner
+			rest = spaces + withoutQualifiers(rest[1:])
+		default:
 			kept = append(kept, tokens[i])
 		}
 	}
 	return lex.TextOf(kept) + rest
+}
+
+// isName takes a keyword for one too, since Dolt puts no quotes around a table that is called events.
+func isName(token lex.Token) bool {
+	first, _ := utf8.DecodeRuneInString(token.Value)
+	return token.Kind == sqlparser.ID || unicode.IsLetter(first) && token.Is(token.Value)
 }
 
 // Mentions reports whether a stored expression reads a column.

@@ -110,7 +110,11 @@ func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 		return err
 	}
 	base, ours, theirs = r.base, r.ours, r.theirs
-	r.writer = m.root.NewWriter(name, ours)
+	whole, err := m.root.WithWholeIndexes(ctx, name, ours)
+	if err != nil {
+		return err
+	}
+	r.writer = m.root.NewWriter(name, whole)
 	defer r.writer.Abandon()
 	r.coders = map[*layout.Layout]*coding.Coder{}
 	for _, l := range []*layout.Layout{base.Layout, theirs.Layout} {

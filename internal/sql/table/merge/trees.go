@@ -98,7 +98,9 @@ func (r *rowMerger) mayMergeTrees() bool {
 	l := r.base.Layout
 	isOdd := func(side *table.Contents) bool { return side.Layout.Addr != l.Addr || side.Addr.IsZero() }
 	// Where Dolt may spell an entry otherwise, an index is not decided by its rows alone.
-	needsRows := func(index *layout.Index) bool { return index.HasJSONText || index.Unique && !edits.FindsRivals(index) }
+	needsRows := func(index *layout.Index) bool {
+		return index.HasJSONText || index.HasUnmarked || index.Unique && !edits.FindsRivals(index)
+	}
 	return r.few == nil && r.preview == nil && r.byUs.isUneventful(l) && r.byThem.isUneventful(l) && r.keptAs == "" &&
 		!slices.ContainsFunc([]*table.Contents{r.base, r.ours, r.theirs}, isOdd) &&
 		!l.Keyless && edits.FindsRivals(l.Primary) && !slices.ContainsFunc(l.Indexes, needsRows) &&
