@@ -61,3 +61,13 @@ func TestABlankTextIsZeroWithoutAWarning(t *testing.T) {
 	compattest.Run(t, []string{"CREATE TABLE t (lanes VARCHAR(9), CHECK (lanes >= 0))", "INSERT INTO t VALUES (' '), ('3')"},
 		afterWrite("DELETE FROM t WHERE lanes > 2", "SELECT COUNT(*) FROM t", "1"))
 }
+
+func TestARowWhoseFormulaWarnsCanBeMendedOrDeleted(t *testing.T) {
+	for _, write := range []string{"DELETE FROM t WHERE id = 1", "UPDATE t SET nr = '1' WHERE id = 1"} {
+		conn := compattest.Ours(t).Fresh(t)
+		conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY, nr VARCHAR(9), high INT AS (nr > 5), KEY (high))",
+			"INSERT IGNORE INTO t (id, nr) VALUES (1, '12A')", write)
+		require.Equal(t, "0", conn.Ask("SELECT COUNT(*) FROM t WHERE high"))
+		require.Contains(t, conn.Ask("INSERT INTO t (id, nr) VALUES (2, '12A')"), "1292")
+	}
+}

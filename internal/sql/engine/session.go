@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -84,6 +85,7 @@ type Session struct {
 	usedDatabase *string
 	// unlistedWarnings counts those beyond maxWarnings.
 	unlistedWarnings uint64
+	isQuiet          atomic.Bool
 	// variables has the sizes of the user variables.
 	variables   holdings
 	lookups     lookups
@@ -99,6 +101,9 @@ const maxWarnings = 1024
 
 // Warn implements sql.Session.
 func (s *Session) Warn(warning *sql.Warning) {
+	if s.isQuiet.Load() {
+		return
+	}
 	if s.settings.mode.failsStatement(s.Statement(), warning) {
 		s.current.failLater(mysql.NewSQLError(warning.Code, "22012", "%s", warning.Message))
 	}
@@ -111,6 +116,9 @@ func (s *Session) Warn(warning *sql.Warning) {
 		s.unlistedWarnings++
 	}
 }
+
+// SetQuiet has the session drop all warnings, or take them again.
+func (s *Session) SetQuiet(quiet bool) (was bool) { return s.isQuiet.Swap(quiet) }
 
 var _ sql.TransactionSession = (*Session)(nil)
 
