@@ -9,6 +9,6 @@
 
 **Cause.** The engine compares only the number of columns.
 
-**Fix.** The warning is never given, so a true duplicate has none either.
+**Fix.** Its warning is dropped, and the table gives one for an index on the same columns. At first none was given, which the engine's own suite noticed.
 
 **Test.** `TestIndexesOnOtherColumnsAreNoDuplicates` in `internal/sql/compat`.

@@ -23,10 +23,7 @@ const (
 
 var diagnosticVariables = []string{varWarningCount, varErrorCount, varLastInsertID, varIdentity}
 
-const (
-	levelError       = "Error"
-	erDuplicateIndex = 1831
-)
+const levelError = "Error"
 
 func declareDiagnostics() {
 	for _, name := range diagnosticVariables {

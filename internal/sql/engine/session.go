@@ -20,6 +20,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/engine/procedure"
+	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -109,7 +110,8 @@ func (s *Session) Warn(warning *sql.Warning) {
 	}
 	switch {
 	case !s.settings.notes && warning.Level == "Note":
-	case warning.Code == erDuplicateIndex: // which go-mysql-server says of any two indexes with as many columns
+	case warning.Code == table.ErDuplicateIndex && strings.HasPrefix(warning.Message, "Duplicate index"):
+		// go-mysql-server says this of any two indexes with as many columns. The table has a warning of its own.
 	case s.WarningCount() < maxWarnings:
 		s.BaseSession.Warn(warning)
 	default:

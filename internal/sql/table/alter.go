@@ -197,10 +197,18 @@ func (t *Table) CreateIndex(ctx *sql.Context, wanted sql.IndexDef) error {
 			index.Tags = append(index.Tags, d.Columns[position].Tag)
 			index.PrefixLengths = append(index.PrefixLengths, uint16(column.Length))
 		}
+		if twin := slices.IndexFunc(d.Indexes, func(other layout.IndexDefinition) bool {
+			return slices.Equal(other.Tags, index.Tags) && other.Unique == index.Unique && other.Spatial == index.Spatial
+		}); twin >= 0 {
+			ctx.Warn(ErDuplicateIndex, "index %s of %s has the same columns as %s", index.Name, t.name, d.Indexes[twin].Name)
+		}
 		d.Indexes = append(d.Indexes, index)
 		return nil
 	})
 }
+
+// ErDuplicateIndex is the number of a warning.
+const ErDuplicateIndex = 1831
 
 func checkIndexName(d *layout.Definition, name string) error {
 	if strings.EqualFold(name, layout.PrimaryName) {

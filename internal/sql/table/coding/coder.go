@@ -136,14 +136,18 @@ func (c *Coder) Virtual(ctx *sql.Context, position int, values sql.Row) (any, er
 	return c.virtualBy(ctx, r.Values[position], position, values)
 }
 
-// A quietSession can be kept from taking warnings.
-type quietSession interface{ SetQuiet(quiet bool) (was bool) }
-
-// virtualBy gives no warning, since one would fail the write that removes or mends the row.
-func (c *Coder) virtualBy(ctx *sql.Context, formula sql.Expression, position int, values sql.Row) (any, error) {
-	if session, ok := ctx.Session.(quietSession); ok {
-		defer session.SetQuiet(session.SetQuiet(true))
+// hush keeps a statement from getting warnings about a stored row, since one would fail the write that removes or mends it.
+func hush(ctx *sql.Context) (undo func()) {
+	session, ok := ctx.Session.(interface{ SetQuiet(quiet bool) (was bool) })
+	if !ok {
+		return func() {}
 	}
+	was := session.SetQuiet(true)
+	return func() { session.SetQuiet(was) }
+}
+
+func (c *Coder) virtualBy(ctx *sql.Context, formula sql.Expression, position int, values sql.Row) (any, error) {
+	defer hush(ctx)()
 	value, err := formula.Eval(ctx, values)
 	if err != nil {
 		return nil, err

@@ -85,6 +85,7 @@ func (c *Coder) KeyByDolt(ctx *sql.Context, index *layout.Index, row layout.Row)
 func (c *Coder) keyInDolt(
 	ctx *sql.Context, index *layout.Index, row layout.Row, values sql.Row,
 ) (_ tuple.Tuple, err error) {
+	defer hush(ctx)()
 	needed := c.Layout.VirtualInputs(index)
 	if c.dolts == nil {
 		c.dolts = make([]sql.Expression, len(values))
