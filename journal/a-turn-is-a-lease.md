@@ -23,8 +23,8 @@ Only the last was built.
 | has a stuck disk | at its next ping | the follower tells the voter |
 | computes, and may write | never | |
 
-A deadline alone is not enough, since a writer waits for all deadlines ahead of it: twelve sessions made 22 s. So the holders of one follower, or of
-one user who may not write, wait in a lane of their own, and only the first is in the branch's queue.
+A deadline alone is not enough, since a writer waits for all deadlines ahead of it: twelve sessions made 22 s. So the holders of one follower, of
+[one voter that does not lead](bugs/hung-voters-turns-add-up.md), or of one user who may not write, wait in a lane of their own, and only the first is in the branch's queue.
 
 A lagging follower's write is not refused, since it would land on a quiet branch. It goes on without a turn, and gets 1297 once it has lost.
 

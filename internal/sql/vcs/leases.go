@@ -22,14 +22,16 @@ const (
 	slowestShipping = 16 << 20
 )
 
-// leaseTurn takes the turn of a ref on a voter. The holders that are likely to lose it by a deadline wait in lanes, one for each
-// user or follower, from each of which only one is in the branch's queue. So other writers do not wait out all their deadlines.
+// leaseTurn takes the turn of a ref on a voter. The holders that may all lose it by a deadline wait in a lane: those of one user,
+// follower or other voter. Only the first of a lane is in the branch's queue, so other writers do not wait out all deadlines.
 func (t *Tx) leaseTurn(ctx context.Context, ref reflog.Ref) (turn heldTurn, err error) {
 	mayWrite, leave := t.rights.On(ref) >= access.ReadWrite, func() {}
 	if !mayWrite {
 		leave, err = t.repo.enterLane(ctx, "user "+t.rights.Name, ref)
 	} else if t.forFollower != "" {
 		leave, err = t.repo.enterLane(ctx, "node "+t.forFollower, ref)
+	} else if !t.repo.sequencer.Leading() {
+		leave, err = t.repo.enterLane(ctx, "this voter", ref)
 	}
 	if err != nil {
 		return heldTurn{}, err

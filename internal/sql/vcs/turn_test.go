@@ -2,10 +2,12 @@ package vcs
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -64,5 +66,43 @@ func TestATurnOfTheVotersOwnQueueIsTradedForTheLeaders(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, link.leader == nil, voter.queues.active[ref] != nil)
 		require.Equal(t, link.leader != nil, leader.queues.active[ref] != nil)
+	}
+}
+
+type followingVoter struct{ *linkToLeader }
+
+func (followingVoter) Leading() bool { return false }
+
+func TestOneHolderOfEachLaneIsInTheLeadersQueue(t *testing.T) {
+	for name, setUp := range map[string]func(leader, voter *Repo) *Tx{
+		"another voter": func(_, voter *Repo) *Tx {
+			return &Tx{repo: voter, rights: access.Holding("ann", access.ReadWrite)}
+		},
+		"a follower": func(leader, _ *Repo) *Tx {
+			return &Tx{repo: leader, rights: access.Holding("ann", access.ReadWrite), forFollower: "replica"}
+		},
+		"a reader": func(leader, _ *Repo) *Tx { return &Tx{repo: leader, rights: access.Holding("ann", access.ReadOnly)} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node, ref := repotest.New(serial.Format{}), reflog.Ref{Database: "db", Name: "b"}
+			leader, voter := New(node, 1<<20, 1<<20, t.TempDir()), New(node, 1<<20, 1<<20, t.TempDir())
+			voter.sequencer = followingVoter{&linkToLeader{Sequencer: voter.sequencer, leader: leader}}
+			var holders sync.WaitGroup
+			done := make(chan struct{})
+			for range 6 {
+				holders.Go(func() {
+					tx := setUp(leader, voter)
+					defer tx.releaseTurns()
+					_, err := tx.holdTurn(t.Context(), ref)
+					assert.NoError(t, err)
+					<-done
+				})
+			}
+			synctest.Wait()
+			assert.EqualValues(t, 1, leader.queues.active[ref].members.Load(), name)
+			close(done)
+			holders.Wait()
+			assert.Empty(t, leader.queues.active, name)
+		})
 	}
 }
