@@ -87,7 +87,8 @@ func TestAUsersLogHasJustTheCommitsThatARefReachedWhileItWasGranted(t *testing.T
 		}
 		rights, shown, heads := readerSince(given), map[chunk.Addr]bool{}, map[reflog.Ref]chunk.Addr{}
 		for _, after := range random.Perm(length) { // pages come in any order
-			for range rights.Filter(view).Events(reflog.Position(after)) {
+			for _, err := range rights.Filter(view).Events(reflog.Position(after)) {
+				require.NoError(t, err)
 				break
 			}
 		}
@@ -111,7 +112,8 @@ func TestThePagesOfAUsersLogShareOneSearchForWithdrawals(t *testing.T) {
 	}
 	filtered := readerSince(map[Pattern]reflog.Position{"atlas": length}).Filter(view)
 	for after := range reflog.Position(length) {
-		for range filtered.Events(after) {
+		for _, err := range filtered.Events(after) {
+			require.NoError(t, err)
 			break
 		}
 	}
