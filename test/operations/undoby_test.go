@@ -75,6 +75,7 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 		}},
 		{[]string{"bots"}, []string{"bot main CALL dolt_branch('-D', 'bots')", "root main DROP DATABASE $", "root  CREATE DATABASE $"}},
 		{[]string{"out", "refs/tags/v1"}, []string{mistake, publish, "root out CALL dolt_tag('v1')"}},
+		{[]string{"bots", "main"}, []string{"bot bots UPDATE t SET a = NULL", "root bots ALTER TABLE t MODIFY id BIGINT", squash}},
 		{[]string{"out"}, []string{"bot bots DELETE FROM t", publish}},
 		{nil, []string{mistake, "root main CALL relaychain_publish('main', 'out')"}},
 		{[]string{"main"}, []string{

@@ -27,6 +27,8 @@ type visitor struct {
 	found   func(edit)
 	// skips is told when maxLeaves leaves some out.
 	skips func()
+	// wantsNulls makes an edit of each field of a new row. Under another form of the key, every row is new.
+	wantsNulls bool
 }
 
 // version is a table in one root value, or nothing.
@@ -125,7 +127,8 @@ func (c comparison) table(ctx context.Context, was, is version) error {
 				if source >= 0 {
 					old = before.Field(source)
 				}
-				if !bytes.Equal(old, after.Field(i)) && (before != nil || !is.shape.fields[i].isCount) {
+				isSet := !bytes.Equal(old, after.Field(i)) || before == nil && v.wantsNulls
+				if isSet && (before != nil || !is.shape.fields[i].isCount) {
 					v.found(edit{kind: setsField, key: key, field: i, value: string(after.Field(i))})
 					added.value = "with fields"
 				}

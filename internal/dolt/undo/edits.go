@@ -219,7 +219,7 @@ func (known edits) recurIn(ctx context.Context, source tree.Source, others ...st
 			matters = firstKeys(maxUnkeyedRows)
 		}
 		sources := table.sourcesOf(s.fields)
-		return &visitor{matters: matters, found: func(e edit) {
+		return &visitor{matters: matters, wantsNulls: anyKey, found: func(e edit) {
 			m := mark{kind: e.kind, table: table.name, key: e.key, value: e.value}
 			check := func(anyValue bool) {
 				recurs = recurs || known.hashes[maphash.Comparable(known.seed, m.without(anyKey, anyValue))]

@@ -114,28 +114,6 @@ func (p publishing) write(ctx *sql.Context, root *table.Root, addr chunk.Addr) (
 	return p.m.commitWith(ctx, n, addr, p.Meta, parents...)
 }
 
-// notesSinceHead names only tables and columns of the head and of root. It leaves out the passing names of new columns,
-// and says only that they had another first default: the branch has never shown either.
-func (p publishing) notesSinceHead(ctx *sql.Context, root *table.Root, addr chunk.Addr) (n notes, _ error) {
-	if parted, err := p.m.partingOf(ctx, p.head, p.source.Commit); err != nil {
-		return n, err
-	} else if !parted.isKnown() { // even of a table that looks as it did
-		names, err := root.AllNames(ctx)
-		for _, name := range names {
-			n.origins = append(n.origins, merge.Origin{Kind: merge.StepsUnknown, Table: name})
-		}
-		return n, err
-	}
-	n, err := p.m.notesFor(ctx, folding{base: p.head, ours: p.head, theirs: p.source.Commit, root: addr})
-	n.origins = slices.DeleteFunc(n.origins, merge.Origin.IsPassingName)
-	for i := range n.origins {
-		if n.origins[i].Kind == merge.Began {
-			n.origins[i].Text = merge.UnknownStart
-		}
-	}
-	return n, err
-}
-
 // keepNamed refuses a branch whose history has anything else, since its readers would see that all the same.
 // So a name that the source has lost may still be given, if the branch has had it.
 func (p publishing) keepNamed(ctx *sql.Context, root *table.Root) error {
