@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ var (
 type Usage struct {
 	mu               sync.Mutex
 	sql, feeds, dolt tally
+	// mirrors has the feed requests that count as part of a Dolt client.
+	mirrors tally
 	// doltClients counts the requests that each has under way.
 	doltClients map[doltClient]int
 	// running has a channel for each user with that limit, whose size is the limit. A new limit starts a new count.
@@ -85,11 +88,32 @@ func (u *Usage) Connect(r *Rights, most int) (release func(), _ error) {
 	return u.count(&u.sql, r)
 }
 
-// OpenFeed counts a request for the change feed until release.
-func (u *Usage) OpenFeed(r *Rights) (release func(), _ error) {
+// OpenFeed counts a request for the change feed, from an address, until release. A mirror reads the feed while its Dolt client
+// has a stream open. So a user who is at the limit gets one request more, from the host of such a client.
+func (u *Usage) OpenFeed(r *Rights, address string) (release func(), _ error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.count(&u.feeds, r)
+	release, err := u.count(&u.feeds, r)
+	if err == nil || u.mirrors.byUser[r.Author] > 0 || !u.hasDoltClientAt(r.Author, hostOf(address)) {
+		return release, err
+	}
+	return u.add(&u.mirrors, r), nil
+}
+
+func (u *Usage) hasDoltClientAt(user reflog.Author, host string) bool {
+	for client := range u.doltClients {
+		if client.user == user && hostOf(client.address) == host {
+			return true
+		}
+	}
+	return false
+}
+
+func hostOf(address string) string {
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		return host
+	}
+	return address
 }
 
 type doltClient struct {
@@ -125,12 +149,16 @@ func (u *Usage) count(in *tally, r *Rights) (release func(), _ error) {
 	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Author]+u.feeds.byUser[r.Author]+u.dolt.byUser[r.Author] >= most {
 		return nil, fmt.Errorf("user '%s' %w: %d connections on each node", r.Name, ErrLimit, most)
 	}
+	return u.add(in, r), nil
+}
+
+func (u *Usage) add(in *tally, r *Rights) (release func()) {
 	in.add(r.Author, 1)
 	return func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		in.add(r.Author, -1)
-	}, nil
+	}
 }
 
 // Run counts a statement until release. It waits a moment for one of the user's others to end.

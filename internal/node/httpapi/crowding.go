@@ -60,7 +60,7 @@ func (s *Server) asConnection(next http.Handler) http.Handler {
 			refuse(w, errFull)
 			return
 		}
-		release, err := s.opts.Usage.OpenFeed(RightsOf(r.Context()))
+		release, err := s.opts.Usage.OpenFeed(RightsOf(r.Context()), r.RemoteAddr)
 		if err != nil {
 			refuse(w, refusal(http.StatusTooManyRequests, "%v", err))
 			return
