@@ -129,7 +129,10 @@ func TestNoRecordRestsOnANameWhoseSyncHasFailed(t *testing.T) {
 				continue
 			}
 			for term := found.Term + 1; term < found.Term+3 && err == nil; term++ {
-				next := record(term, term, 1, SegmentSize/3)
+				next := record(term, term, 1, 10)
+				if log.offset > int64(headerSize) {
+					require.NoError(t, log.Close()) // so that it begins a segment
+				}
 				for err = log.Append(next); err != nil && random.IntN(2) == 0; {
 					err = log.Append(next)
 				}
