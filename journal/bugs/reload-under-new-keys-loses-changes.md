@@ -13,4 +13,4 @@
 
 **Test.** `TestADeleteIsNotLostToAReloadUnderOtherKeys`, `TestAnEditIsNotLostToAnotherRowThatLooksLikeItsResult` and `TestAReferenceDoesNotPassToAnotherParentOfAReloadedTable`.
 
-**Cost.** A change that the reload already has needs a winner. If both sides have renumbered the rows, one that only one side loaded is still taken for a new row. A reference is not compared if its table or a column of the key was renamed too.
+**Cost.** A change that the reload already has needs a winner. [A reload on both sides](two-reloads-lose-a-delete.md) can still lose a delete. A reference is not compared if its table or a column of the key was renamed too.

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -93,6 +95,22 @@ func TestAStatedColumnTakesValuesExactlyAfterOtherTypes(t *testing.T) {
 	conn = migratedAndEdited(t, server, steps("CREATE TABLE t (id INT PRIMARY KEY, b ENUM('30'))"),
 		steps(alter("MODIFY b TEXT"), alter("MODIFY b INT")), "INSERT INTO t VALUES (1, '30')")
 	assert.Contains(t, conn.Ask("CALL dolt_merge('edit', '--column=t.b=b')"), "does not hold every value")
+}
+
+func TestAStatedColumnTakesNoTextThatAMendedEncodingWouldHaveChanged(t *testing.T) {
+	server, work := compattest.Ours(t), steps(alter("MODIFY b BLOB"), alter("MODIFY b TEXT CHARACTER SET utf8mb4"))
+	base := steps("CREATE TABLE t (id INT PRIMARY KEY, a INT, b TEXT CHARACTER SET latin1)", "INSERT INTO t VALUES (1, 1, 'Ã©')")
+	forked{one: work, other: steps("UPDATE t SET a = 2", "INSERT INTO t VALUES (2, 2, 'plain')"), flag: "'--column=t.b=b'", rows: "1,2,é; 2,2,plain"}.
+		checkByEachRoute(t, server, base...)
+	conn := migratedAndEdited(t, server, base, work, "INSERT INTO t VALUES (2, 2, 'Ã¼')")
+	assert.Contains(t, conn.Ask("CALL dolt_merge('edit', '--column=t.b=b')"), "its bytes would be another text")
+}
+
+func TestADeleteIsNotLostWhenBothSidesLoadUnderOtherKeys(t *testing.T) {
+	const columns = "id INT PRIMARY KEY, a INT, b INT"
+	conn := migratedAndEdited(t, compattest.Ours(t), pairs, reloaded(columns, "(11, 10, 20), (12, 30, 40)"), reloaded(columns, "(11, 10, 20)")...)
+	answer := conn.Ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "two-reloads-lose-a-delete", "merge successful", func(t require.TestingT) { assert.Contains(t, answer, "merge refused") })
 }
 
 func TestAMergeKeepsTheInstantsOfARepeatedHour(t *testing.T) {

@@ -240,6 +240,13 @@ func TestACommitThatMayStandForSeveralHidesNoType(t *testing.T) {
 	c.must("CALL dolt_merge('edit')")
 }
 
+func TestACommitOfDoltsHidesNoTypeThatItLeftAgain(t *testing.T) {
+	c := squashedByDolt(t, "ALTER TABLE t MODIFY w DOUBLE; UPDATE t SET w = id + 0.25", "ALTER TABLE t MODIFY w INT", "ALTER TABLE t MODIFY w DOUBLE")
+	c.must("CALL dolt_branch('added', 'edit~')", "INSERT INTO `db/added`.t VALUES (3, 30, 2.75)")
+	answer := c.ask("CALL dolt_merge('added')")
+	knownbug.Open(t, "foreign-commit-hides-a-type", "merge successful", func(t require.TestingT) { assert.Contains(t, answer, "merge refused") })
+}
+
 func TestAColdPreviewDoesNotWaitForEachCommit(t *testing.T) {
 	const commits = 300
 	trips := newWalked(t, commits).roundTrips(t, "SELECT * FROM dolt_preview_merge_conflicts_summary('main', 'b000')")

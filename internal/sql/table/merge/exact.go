@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/coding"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -20,10 +21,12 @@ import (
 type narrowing struct {
 	from, to *layout.Layout
 	columns  []int
+	// stated has those that only a Pairing leads from, by steps that are not known.
+	stated []int
 }
 
 func newNarrowing(from, to *layout.Layout) narrowing {
-	return narrowing{from, to, slices.DeleteFunc(table.AllColumns(from), func(i int) bool {
+	return narrowing{from: from, to: to, columns: slices.DeleteFunc(table.AllColumns(from), func(i int) bool {
 		is := columnWith(to, from.Columns[i].Tag)
 		return is == nil || is.Generated || !losesValues(&from.Columns[i], is)
 	})}
@@ -33,9 +36,21 @@ func newNarrowing(from, to *layout.Layout) narrowing {
 func (n narrowing) misfits(ctx *sql.Context, values sql.Row) []int {
 	return slices.DeleteFunc(slices.Clone(n.columns), func(i int) bool {
 		was := &n.from.Columns[i]
-		_, fits := convertExactly(ctx, values[i], was, columnWith(n.to, was.Tag), n.from.Keyless || was.Place.InKey)
-		return fits
+		is := columnWith(n.to, was.Tag)
+		_, fits := convertExactly(ctx, values[i], was, is, n.from.Keyless || was.Place.InKey)
+		return fits && (!slices.Contains(n.stated, i) || !readsTwoWays(ctx, values[i], was, is))
 	})
+}
+
+// readsTwoWays reports whether a text gives another one if it goes into a type by way of its bytes, as UTF-8 does that
+// was stored as latin1.
+func readsTwoWays(ctx *sql.Context, value any, from, to *layout.Column) bool {
+	if value == nil || !types.IsTextOnly(from.Codec.Type) || !types.IsTextOnly(to.Codec.Type) {
+		return false
+	}
+	stored, err := coerce.Bytes(ctx, value, from.Codec.Type)
+	reread, isValid := coerce.Decoded(stored, to.CharacterCollation().CharacterSet())
+	return err == nil && isValid && reread != value
 }
 
 // refuseMisfit takes a row in the earlier layout, or none.
@@ -56,6 +71,9 @@ func (n narrowing) clash(ctx *sql.Context, values sql.Row, at int, sequel string
 	was, key := &n.from.Columns[at], n.from.Primary.Declared
 	if n.from.Keyless {
 		key = table.AllColumns(n.from)
+	}
+	if is := columnWith(n.to, was.Tag); slices.Contains(n.stated, at) && readsTwoWays(ctx, values[at], was, is) {
+		sequel += ", where its bytes would be another text; run that migration on both sides"
 	}
 	return schemaClash(fmt.Sprintf("row %s: one side changed a column's type, and the value %s of %s does not fit %s%s",
 		coding.DescribeKey(ctx, n.from, key, values), coding.DescribeValue(ctx, was.Codec.Type, values[at]), was.Name, columnWith(n.to, was.Tag).SQLType, sequel))

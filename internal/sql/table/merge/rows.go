@@ -84,6 +84,7 @@ func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 		return inconvertible(base.Layout, ours.Layout)
 	} else if needsExactValues {
 		r.narrowed = newNarrowing(base.Layout, ours.Layout)
+		r.narrowed.stated = r.byUs.stated
 	}
 	if theirs.Layout.ID == base.Layout.ID {
 		r.lost, r.gained = r.byUs.lost(base.Layout), r.byUs.gained(ours.Layout)
