@@ -17,6 +17,7 @@ of Dolt's, and in one of an earlier release that has a message of its own.
 The first version knew too few steps, and an independent, model-run test found that it refused `DATE` to `DATETIME` to `DATETIME(6)`, with no flag that helped.
 It also distrusted the wrong commits of the last release: its single statements, and not its squashes, so that those still gave 3 for 80.
 The second version let `--column` carry a mis-stored text unmended. One whose bytes are another text in the new character set now clashes (`TestAStatedColumnTakesNoTextThatAMendedEncodingWouldHaveChanged`).
+And one `ALTER TABLE` could take both steps. It now gets error 1054 (`TestNoStatementTakesAColumnThroughTwoTypes`).
 
 **Test.** `TestNoValueSkipsATypeThatItsColumnWentThrough`, `TestStepsThatKeepValuesNeedNoFlagHoweverManyTheyAre`, `TestAStatedColumnTakesValuesExactlyAfterOtherTypes`, `TestACommitThatMayStandForSeveralHidesNoType`, `TestATypeIsFoundAmongCommitsThatAreStoredAsRoutine`, and the random `TestAMergeEqualsTakingTheRowsThroughTheSameStepsOrClashes`.
 

@@ -46,6 +46,17 @@ func TestNoValueSkipsATypeThatItsColumnWentThrough(t *testing.T) {
 	}
 }
 
+func TestNoStatementTakesAColumnThroughTwoTypes(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, pairs...)
+	for _, clauses := range []string{"MODIFY b TEXT, MODIFY B INT", "MODIFY b TEXT, ADD KEY (a), CHANGE b c INT"} {
+		assert.Contains(t, conn.Ask(alter(clauses)), "error 1054", clauses)
+	}
+	assert.Contains(t, conn.Ask(alter("CHANGE b c TEXT, MODIFY c INT")), "error 1235")
+	conn.Must(t, alter("CHANGE b c TEXT, MODIFY a BIGINT"))
+	assert.Equal(t, "10,20; 30,40", conn.Ask("SELECT a, c FROM t"))
+}
+
 func TestStepsThatKeepValuesNeedNoFlagHoweverManyTheyAre(t *testing.T) {
 	modified := func(types ...string) (work []string) {
 		for _, typ := range types {

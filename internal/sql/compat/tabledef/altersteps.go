@@ -1,12 +1,15 @@
 package tabledef
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/set"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -57,7 +60,7 @@ func (a Altered) withLinkedMoves(given []*sqlparser.DDL) (clauses, moves []*sqlp
 // AlterSteps cuts an ALTER TABLE into steps.
 func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
 	p := table.phases(alter.Table, withConstraintClauses(withUniqueClauses(alter)))
-	if err := table.refuseSecondPrimaryKey(p); err != nil {
+	if err := cmp.Or(table.refuseSecondPrimaryKey(p), refuseSecondChange(alter.Statements)); err != nil {
 		return AlterPlan{}, err
 	}
 	counter, _ := table.counter()
@@ -83,6 +86,20 @@ func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
 		plan.Late = []*sqlparser.AlterTable{alter}
 	}
 	return plan, nil
+}
+
+// refuseSecondChange does as MySQL. The type in between would be in no commit, so a merge could not know of it.
+func refuseSecondChange(clauses []*sqlparser.DDL) error {
+	var changed set.Of[string]
+	for _, c := range clauses {
+		if c.ColumnAction != sqlparser.ModifyStr && c.ColumnAction != sqlparser.ChangeStr {
+			continue
+		} else if changed[c.Column.Lowered()] {
+			return mysql.NewSQLError(mysql.ERBadFieldError, "42S22", "column %s is changed twice; use two statements", c.Column.String())
+		}
+		changed.Add(c.Column.Lowered())
+	}
+	return nil
 }
 
 func plannedApart(alter *sqlparser.AlterTable, clauses []*sqlparser.DDL) (steps []*sqlparser.AlterTable) {
