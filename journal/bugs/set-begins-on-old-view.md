@@ -10,7 +10,7 @@
 
 **Cause.** Whether a view must be the latest was judged by the settings before the statement.
 
-**Fix.** A `SET` of a system variable that reads data counts as the start of a transaction that may write
+**Fix.** A `SET` that reads data and may turn autocommit off counts as the start of a transaction that may write
 (`sql/engine/visiting.go`).
 
 **Test.** `TestASetThatOpensATransactionReadsTheLatestPosition`.

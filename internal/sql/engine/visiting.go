@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -35,9 +36,8 @@ func (r rules) writesFromHere() (now, later bool) {
 			readOnly = ast.TransactionCharacteristic == sqlparser.TxReadOnly
 		}
 	case *sqlparser.Set: // which may read before it has turned autocommit off, or read-only
-		if !s.current.incidental && slices.ContainsFunc(ast.Exprs, isOfSystemVariable) {
-			opensTransaction, readOnly = true, false
-		}
+		opensTransaction = opensTransaction || !s.current.incidental && slices.ContainsFunc(ast.Exprs, mayEndAutocommit)
+		readOnly = readOnly && !slices.ContainsFunc(ast.Exprs, setsReadOnly)
 	case *sqlparser.LockTables:
 		opensTransaction = true
 	case *sqlparser.Load, *sqlparser.DBDDL:
@@ -51,4 +51,15 @@ func (r rules) writesFromHere() (now, later bool) {
 	return writes, opensTransaction
 }
 
-func isOfSystemVariable(set *sqlparser.SetVarExpr) bool { return set.Scope != sqlparser.SetScope_User }
+func mayEndAutocommit(set *sqlparser.SetVarExpr) bool {
+	value := strings.ToLower(sqlparser.String(set.Expr))
+	return setsVariable(set, "autocommit") && !slices.Contains([]string{"1", "on", "'on'", "true"}, value)
+}
+
+func setsReadOnly(set *sqlparser.SetVarExpr) bool {
+	return setsVariable(set, "transaction_read_only") || setsVariable(set, "tx_read_only")
+}
+
+func setsVariable(set *sqlparser.SetVarExpr, name string) bool {
+	return set.Scope != sqlparser.SetScope_User && set.Name.Name.EqualString(name)
+}

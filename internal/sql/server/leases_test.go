@@ -230,3 +230,24 @@ func TestABigWriteThatTravelsSlowlyLosesItsTurn(t *testing.T) {
 	c.must("COMMIT")
 	c.expect("SELECT (SELECT SUM(v) FROM t), COUNT(*) FROM wide WHERE pad LIKE 'y%'", "0,4096")
 }
+
+// To take the lapsed turn again it would first give up that of the written branch.
+func TestALapsedTurnOnAQuietBranchCostsAWriteNothing(t *testing.T) {
+	users := new(changingRights)
+	users.now.Store(&access.Rights{Role: access.ReadOnly, Grants: map[access.Pattern]access.Role{"db/main": access.ReadWrite}})
+	node := scriptedNode{newNode(t), make(chan func() error, 2)}
+	rival := serveAt(t, Options{Node: node.Node}).withTable()
+	rival.must("CALL dolt_branch('codes')")
+	turns := &turnLog{Sequencer: node.Sequencer()}
+	editor := serveAt(t, Options{Node: sequencedNode{node, turns}, Users: users}).connect("db")
+	node.steps <- func() error {
+		rival.must("UPDATE t SET v = 11 WHERE id = 1")
+		return nil
+	}
+	node.steps <- func() error {
+		time.Sleep(2 * time.Second)
+		return nil
+	}
+	editor.must("UPDATE t SET v = v + (SELECT MIN(id) FROM `db/codes`.t) WHERE id = 1")
+	assert.Equal(t, []string{"refs/heads/codes", "refs/heads/main"}, turns.taken())
+}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -242,9 +243,12 @@ func TestASetThatOpensATransactionReadsTheLatestPosition(t *testing.T) {
 	voter := serveAt(t, Options{Node: node})
 	voter.withTable()
 	for set, want := range map[string]bool{
-		"SET autocommit = 0, @n = (SELECT COUNT(*) FROM t)":   true,
-		"SET @n = (SELECT COUNT(*) FROM t), @@autocommit = 0": true,
-		"SET @n = (SELECT COUNT(*) FROM t)":                   false,
+		"SET autocommit = 0, @n = (SELECT COUNT(*) FROM t)":             true,
+		"SET @n = (SELECT COUNT(*) FROM t), @@autocommit = 0":           true,
+		"SET @@SESSION.AUTOCOMMIT = OFF, @n = (SELECT COUNT(*) FROM t)": true,
+		"SET collation_connection = @@collation_database":               false,
+		"SET autocommit = 1, @n = (SELECT COUNT(*) FROM t)":             false,
+		"SET @n = (SELECT COUNT(*) FROM t)":                             false,
 	} {
 		voter.follower().connect("db").must(set)
 		assert.Equal(t, want, node.last.Load().ForWriting, set)
@@ -285,5 +289,44 @@ func TestARowThatIsAddedAndRemovedInOneTransactionGuardsTheReadsBetween(t *testi
 		book(second, c.second, 4)
 		first.must("COMMIT")
 		assert.Regexp(t, c.want, second.ask("COMMIT"), "%+v", c)
+	}
+}
+
+// prunedVoter has lost the log up to its position.
+type prunedVoter struct{ repo.Sequencer }
+
+type prunedView struct{ repo.View }
+
+func (v prunedVoter) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
+	view, err := v.Sequencer.Applied(ctx, atLeast)
+	return prunedView{view}, err
+}
+
+func (v prunedView) OldestEvent() reflog.Position { return v.Head().Position }
+
+type highFloor struct{ repo.Node }
+
+func (highFloor) Floor() reflog.Position { return math.MaxUint64 }
+
+// prunedFollower is the same for a follower.
+type prunedFollower struct{ highFloor }
+
+func (f prunedFollower) Sequencer() repo.Sequencer { return prunedVoter{f.Node.Sequencer()} }
+
+func TestAFollowersTransactionIsCheckedByWhicheverNodeHasTheLog(t *testing.T) {
+	for _, atVoter := range []bool{false, true} {
+		for id, want := range map[int]string{1: "^error 1213", 2: "^$"} {
+			node := newNode(t)
+			var voter, follower repo.Node = sequencedNode{node, prunedVoter{node.Sequencer()}}, highFloor{node}
+			if atVoter {
+				voter, follower = node, prunedFollower{highFloor{node}}
+			}
+			rival := serveAt(t, Options{Node: node}).withTable()
+			newGuest := serveAt(t, Options{Node: voter}).NewGuest
+			c := serveAt(t, Options{Node: repotest.Follower{Node: follower, NewGuest: newGuest}}).connect("db")
+			c.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1")
+			rival.must(fmt.Sprint("UPDATE t SET v = 7 WHERE id = ", id), resetLast)
+			assert.Regexp(t, want, c.ask("COMMIT"), atVoter)
+		}
 	}
 }

@@ -138,7 +138,7 @@ func (t visitor) awaitShown(ctx context.Context, position reflog.Position) {
 func (t visitor) land(ctx *sql.Context, c *Checkout, d draft, travels bool) (landing, error) {
 	ownBytes := d.stage.size()
 	if travels {
-		if err := t.repo.rivals.checkIfSummarized(ctx, &d); err != nil {
+		if err := t.repo.rivals.checkBeforeSending(ctx, &d); err != nil {
 			return landing{}, err
 		}
 		if err := d.build(ctx); err != nil {

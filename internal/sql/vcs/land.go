@@ -79,7 +79,7 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if err := ctx.Err(); err != nil {
 		return landing{}, err
 	}
-	if err := r.rivals.checkIfSummarized(ctx, &d); err != nil {
+	if err := r.rivals.checkBeforeSending(ctx, &d); err != nil {
 		return landing{}, err
 	}
 	if !r.sequencer.Leading() && (r.sequencer.Contested(d.Ref) || r.rivals.areManyElsewhere(ctx, &d)) {

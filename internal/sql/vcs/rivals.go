@@ -97,12 +97,22 @@ func (r *rivals) areManyElsewhere(ctx context.Context, d *draft) bool {
 	return !known
 }
 
-// checkIfSummarized is for a draft that may go to another node, which lacks this one's summaries.
-func (r *rivals) checkIfSummarized(ctx *sql.Context, d *draft) error {
-	if d.Rivals == nil || !r.summaries.follow(d.Ref, d.Rivals.Passed) {
+// checkBeforeSending is for a draft that may go to another node, which lacks this one's summaries, and may have pruned
+// a part of the log that this one has.
+func (r *rivals) checkBeforeSending(ctx *sql.Context, d *draft) error {
+	if d.Rivals == nil {
 		return nil
 	}
-	return r.checkApplied(ctx, d)
+	mayBePruned := d.Rivals.Passed < r.repo.node.Floor() && !r.repo.MayWait()
+	if !mayBePruned && !r.summaries.follow(d.Ref, d.Rivals.Passed) {
+		return nil
+	}
+	c, sawAll := d.Rivals, d.Rivals.UnseenAfter == 0
+	err := r.checkApplied(ctx, d)
+	if sawAll && c.UnseenAfter != 0 { // the other may know the moves that this one has lost
+		c.Passed, c.UnseenAfter = c.UnseenAfter, 0
+	}
+	return err
 }
 
 // checkBeforeTurn leaves only those moves to be checked in the turn that are made while the draft waits for it.

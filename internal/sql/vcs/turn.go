@@ -41,9 +41,11 @@ func (turn heldTurn) isGone() bool {
 // holdTurn waits until the transaction has its turn on ref and on others, besides those it had, and returns a
 // position that includes the commits of their earlier turns. Turns are taken in the order of their refs, so no two transactions wait for each other.
 func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref) (reflog.Position, error) {
-	refs, lost, own := append([]reflog.Ref{ref}, others...), false, false
+	needed := append([]reflog.Ref{ref}, others...)
+	refs, lost, own := slices.Clone(needed), false, false
 	for _, turn := range t.turns {
-		refs, lost, own = append(refs, turn.ref), lost || turn.isGone(), own || turn.lost == nil
+		// Another that is gone is left so, since taking it again would let the waiting writers in first.
+		refs, lost, own = append(refs, turn.ref), lost || turn.isGone() && slices.Contains(needed, turn.ref), own || turn.lost == nil
 	}
 	// A turn in this voter's own queue keeps nobody off who uses another leader's.
 	lost = lost || own && t.repo.reachesAnotherLeader(ctx)
