@@ -63,7 +63,7 @@ renamed a table [repeated its keys](bugs/reset-of-rename-repeats-keys.md). Only 
 | A second counter for the tag of the column, always | All tables that were created under one name have one tag. A rotated log or a nightly staging table would never count from 1 again, and only half as many counters would fit |
 | Look also at the heads that branches have left | The log may be pruned before the next draw, and a push has no such head on this side |
 | Record the names, and reserve under all of them for good | Each rename would leave a gap of the range that was reserved ahead, where MySQL leaves none |
-| **Record the names that have drawn for each tag, and take the others' counters as a lower bound** | The record shares the entry of the first ceiling. A name that the table's own branch has is taken for another table's |
+| **Record the names that have drawn for each tag, and take the others' counters as a lower bound** | The record shares the entry of the first ceiling. A name under which the table's own branch has another with that tag is taken for that one's |
 
 That first missed a name whose counter begins anew: a rename that was reset and run again still repeated its keys. So each name also records its tags, and
 when its counter is dropped they keep how far it had come.
@@ -88,4 +88,4 @@ passed over. A table that has another name on some branch draws from the counter
   about once in a million. After a promotion, or once 4,096 other counters have reserved since, a
   counter goes on from its ceiling. A value can return only if a promotion loses the raising of the ceiling above it.
 - The log keeps the last 16 names under which a table has generated values. A new table counts from 1 once no branch has any of those.
-- If a branch exchanges the names of two tables that were created under one name, and is then reset, values that it generated can come again.
+- If a branch gives a table the name of another that was created under the same name, and is then reset, values that it generated can come again.

@@ -11,6 +11,7 @@
 
 **Fix.** The log keeps [the names that have drawn](../auto-increment.md#a-tables-former-names) for each column's tag, and a draw passes over what was given under the others.
 An independent, model-run test of that found the keys repeated if the same rename was run again, which dropped the counter. The tag now keeps that count.
+It also found them repeated after a swap with another table was undone. Only a name that a table with the same tag has is now left out.
 
 **Test.** "a reset to before a rename gives no value again" in `counters.txt` of `sql/server`, seen to fail. So did the two cases after it.
 

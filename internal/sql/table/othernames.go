@@ -54,10 +54,17 @@ func countedTag(l *layout.Layout) uint64 {
 	return l.Columns[l.AutoIncrement].Tag
 }
 
-// HasBeside reports whether the root value that the draw began on has a table of a name, in any letter case.
-func (r *Renamed) HasBeside(ctx context.Context, name string) (bool, error) {
+// HasTwin reports whether the root value that the draw began on has a table with the same tag under a name, in any letter case.
+func (r *Renamed) HasTwin(ctx context.Context, cache *Cache, name string) (bool, error) {
 	addr, err := addrInAnyCase(ctx, r.own, name)
-	return !addr.IsZero(), err
+	if err != nil || addr.IsZero() {
+		return false, err
+	}
+	other, err := cache.table(ctx, r.own.Source, name, addr)
+	if IsBadDefinition(err) {
+		return false, nil
+	}
+	return err == nil && sameCounted(other.Layout, r.layout), err
 }
 
 // KnownAs gives a table the other names that another node has found for it. It looks for no more.

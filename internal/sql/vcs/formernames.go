@@ -102,14 +102,14 @@ func (c counters) planFloors(ctx context.Context, view repo.View, name string, n
 }
 
 // withFormerNames completes a draw by the transaction's view, which is later than whatever gave the table its name. A name
-// that the table's own branch has is another table's.
+// under which the table's own branch has another with the tag, as after the rotation of a log, is that one's.
 func (c counters) withFormerNames(ctx context.Context, want table.Draw, renamed *table.Renamed) (table.Draw, error) {
 	drawn, err := c.readDrawnNames(ctx, c.tx.view, renamed.Tag())
 	want.FormerNext = max(want.FormerNext, drawn.floor)
 	for i := 0; i < len(drawn.names) && err == nil; i++ {
 		isBeside := strings.EqualFold(drawn.names[i], want.Table)
 		if !isBeside {
-			isBeside, err = renamed.HasBeside(ctx, drawn.names[i])
+			isBeside, err = renamed.HasTwin(ctx, c.tx.repo.tables, drawn.names[i])
 		}
 		if !isBeside {
 			want.FormerNames = append(want.FormerNames, drawn.names[i])
