@@ -18,7 +18,7 @@ Only the last was built.
 | may not write the branch | after 1.5 s | the voter (`sql/vcs/leases.go`) |
 | reads chunks through | after 1.5 s of such waits in all | the follower |
 | uploads | after 2 s of waiting for frames | the voter (`replication/uplink/serve.go`) |
-| ships a big commit to the other voters | after 1.5 s, and 1 s more for each 16 MiB | the voter |
+| ships a big commit to the other voters | once, after 1.5 s and 1 s more for each 16 MiB | the voter |
 | lacks what the voter had 2 s ago | at once: it gets none | the voter, by its own clock |
 | has a stuck disk | at its next ping | the follower tells the voter |
 | computes, and may write | never | |
@@ -51,5 +51,6 @@ The longest wait of a small writer, in one run of each bug's script on three bus
 - A write that needs more than its deadline each time, on rows that keep changing, now fails where it used to stop the others. One that makes new
   values in each run, as by `UUID()`, gains nothing from the kept cargo.
 - A voter's deadline for shipping grows with the commit, since packing and sending overlap and cannot be timed apart. A fixed one would fail
-  a large `UPDATE ... SET at = NOW()` on a sound cluster.
+  a large `UPDATE ... SET at = NOW()` on a sound cluster. At first it held for every try, and then
+  [slow disks failed such a write](bugs/slow-syncs-fail-big-update.md). So one with new values in each run keeps its turn for its second shipment.
 - Several sick followers, or users, each add their deadline to a writer's wait.

@@ -251,3 +251,22 @@ func TestALapsedTurnOnAQuietBranchCostsAWriteNothing(t *testing.T) {
 	editor.must("UPDATE t SET v = v + (SELECT MIN(id) FROM `db/codes`.t) WHERE id = 1")
 	assert.Equal(t, []string{"refs/heads/codes", "refs/heads/main"}, turns.taken())
 }
+
+// It may be slow because all disks are, and may have new values in each run, so that it would never land.
+func TestABigWriteThatTravelsSlowlyAgainKeepsItsTurn(t *testing.T) {
+	node := newNode(t)
+	server := serveAt(t, Options{Node: node})
+	c, writer := server.withWideTable(), server.connect("db")
+	c.must("BEGIN", "UPDATE wide SET pad = REPEAT('y', 1000)", "SELECT SUM(v) FROM wide")
+	var writing sync.WaitGroup
+	onSubmit(node, func() {
+		writer.mustEnd("UPDATE t SET v = 0")
+		onSubmit(node, func() {
+			writing.Go(func() { writer.mustEnd("UPDATE t SET v = 1") })
+			time.Sleep(2 * time.Second)
+		})
+	})
+	c.must("COMMIT")
+	writing.Wait()
+	assert.Equal(t, "1", writer.ask("SELECT @@relaychain_last_write > "+c.ask("SELECT @@relaychain_last_write")))
+}

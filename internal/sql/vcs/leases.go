@@ -72,11 +72,12 @@ func (turn heldTurn) lapseAfter(life time.Duration) *time.Timer {
 }
 
 // submitLeased is repo.Node's Submit. A big write loses its turns if it goes to the other voters too slowly. They keep its
-// chunks, so the next try sends only what is new.
+// chunks, so the next try mostly has little to send. That one keeps its turns, or with slow disks it might never land.
 func (t *Tx) submitLeased(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
-	if size := t.stage.size(); size > maxQueuedBytes {
+	if size := t.stage.size(); size > maxQueuedBytes && !t.losses.shippedSlowly {
 		for _, turn := range t.turns {
-			defer turn.lapseAfter(leaseTime + time.Duration(size/slowestShipping)*time.Second).Stop()
+			timer := turn.lapseAfter(leaseTime + time.Duration(size/slowestShipping)*time.Second)
+			defer func() { t.losses.shippedSlowly = !timer.Stop() }()
 		}
 	}
 	return t.repo.node.Submit(ctx, p, t.stage.Stage)

@@ -29,6 +29,8 @@ type losses struct {
 	heldSince time.Time
 	// lags says that a voter has given it no turn, since its node is too far behind to use one.
 	lags bool
+	// shippedSlowly says that it has lost its turns by that once.
+	shippedSlowly bool
 }
 
 // note counts the present try, and fails if no other may follow.
