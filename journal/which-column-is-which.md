@@ -52,9 +52,9 @@ dropped and added again, by taking that side's whole row or its absence.
 - If one side set a table aside and began an empty one, `--ours` or `--theirs` settles the rows in the new table. The other side may not change its schema.
 - One commit of Dolt's that drops and adds a column, or a table, has the bytes of plain writes. So a value clashes if such a commit left nothing but defaults
   in its column, and only the side with a new row can win that. A table counts as replaced if one deleted a row and changed all the others.
-- A value clashes too if Dolt or an earlier release reverted a drop of a column that was dropped twice, unless that restored the later one's values.
+- A value clashes too if Dolt or an earlier release [reverted the drop of its column](bugs/unmarked-revert-tells-too-little.md).
 - The lines in messages begin `Dropped and added again:`, `Perhaps dropped and added again:`, `Carried over:`, `Copied inexactly:`, `Brought back:`,
-  `First default:`, `Earlier name:`, `Added and dropped:` or `Reverts:`.
+  `First default:`, `Earlier name:`, `Added and dropped:` or `Steps unknown:`. A merge believes [only those that the commit vouches for](notes-of-a-commit.md).
 
 ## What is left
 
