@@ -10,7 +10,9 @@
 **Cause.** Equal rows on both sides, or none on both, passed for one change before the reload was considered. Foreign keys were only searched for orphans.
 
 **Fix.** If one side has replaced the table, both cases clash. A new reference clashes unless the parent's row is as it was; naming the child in `--ours=` or `--theirs=` keeps it.
+The first version looked the key up by the result's names, and passed what it could not find. An independent, model-run test got past it by a rename, a wider key, and a
+key column that was replaced. Each side's own key is now found by the lineage, and what cannot be compared clashes.
 
 **Test.** `TestADeleteIsNotLostToAReloadUnderOtherKeys`, `TestAnEditIsNotLostToAnotherRowThatLooksLikeItsResult` and `TestAReferenceDoesNotPassToAnotherParentOfAReloadedTable`.
 
-**Cost.** A change that the reload already has needs a winner. [A reload on both sides](two-reloads-lose-a-delete.md) can still lose a delete. A reference is not compared if its table or a column of the key was renamed too.
+**Cost.** A change that the reload already has needs a winner. [A reload on both sides](two-reloads-lose-a-delete.md) can still lose a delete. Where the key has another type or column now, each new reference to an old row clashes.

@@ -178,8 +178,8 @@ func TestAFormulaThatFailsOnAMergedRowIsAClash(t *testing.T) {
 
 func TestAReferenceDoesNotPassToAnotherParentOfAReloadedTable(t *testing.T) {
 	server := compattest.Ours(t)
-	const parent, refused = "CREATE TABLE p (id INT PRIMARY KEY, name VARCHAR(9))", "does not have as it was"
-	base := steps(parent, "INSERT INTO p VALUES (1, 'Kiel'), (2, 'Bonn')", "CREATE TABLE t (id INT PRIMARY KEY, p INT, a INT, FOREIGN KEY (p) REFERENCES p (id))",
+	const parent, refused = "CREATE TABLE p (id INT PRIMARY KEY, name VARCHAR(9))", "is not seen to have as it was"
+	base := steps(parent, "INSERT INTO p VALUES (1, 'Kiel'), (2, 'Bonn')", "CREATE TABLE t (id INT PRIMARY KEY, p INT, a INT, CONSTRAINT fk FOREIGN KEY (p) REFERENCES p (id))",
 		"INSERT INTO t VALUES (1, 1, 0)")
 	reload := func(rows string) []string {
 		return steps("SET foreign_key_checks = 0", "DROP TABLE p", parent, "INSERT INTO p VALUES "+rows, "SET foreign_key_checks = 1")
@@ -191,6 +191,22 @@ func TestAReferenceDoesNotPassToAnotherParentOfAReloadedTable(t *testing.T) {
 		assertNoWinner(t, conn, "give --theirs=t")
 		conn.Must(t, "CALL dolt_merge('edit', '--theirs=t')")
 	}
+	relinked := func(change ...string) []string {
+		return slices.Concat(steps(alter("DROP FOREIGN KEY fk")), change, steps(alter("ADD CONSTRAINT later FOREIGN KEY (p) REFERENCES p (id)")))
+	}
+	for _, work := range [][]string{
+		append(moved[:5:5], alter("RENAME COLUMN p TO q")),
+		append(moved[:5:5], "ALTER TABLE p RENAME COLUMN id TO k"),
+		append(moved[:5:5], "RENAME TABLE p TO towns"),
+		append(moved[:5:5], "RENAME TABLE t TO roads"),
+		relinked(append(moved[:5:5], "ALTER TABLE p MODIFY id BIGINT", alter("MODIFY p BIGINT"))...),
+		relinked("ALTER TABLE p ADD n INT FIRST", "UPDATE p SET n = 3 - id", "ALTER TABLE p DROP id", "ALTER TABLE p CHANGE n id INT PRIMARY KEY"),
+	} {
+		conn := migratedAndEdited(t, server, base, work, "INSERT INTO t VALUES (2, 2, 0)")
+		assert.Contains(t, conn.Ask("CALL dolt_merge('edit')"), refused, work)
+		assert.Contains(t, conn.Ask("CALL `db/edit`.dolt_merge('main')"), refused, work)
+	}
+	forked{one: steps("ALTER TABLE p DROP name"), other: steps("UPDATE t SET p = 2"), rows: "1,2,0"}.check(t, server, base...)
 	forked{one: moved, other: steps("INSERT INTO p VALUES (7, 'Gera')", "INSERT INTO t VALUES (2, 1, 0), (3, 7, 0)", "UPDATE t SET a = 5 WHERE id = 1"),
 		rows: "1,1,5; 2,1,0; 3,7,0"}.check(t, server, base...)
 	forked{one: slices.Concat(reload("(1, 'Kiel'), (2, 'Bonn')"), steps("UPDATE p SET name = 'BONN' WHERE id = 2")),
