@@ -15,7 +15,7 @@ import (
 // none, so a crash leaves the old ones or the new. See journal/bugs/full-collection-keeps-deleted-text.md.
 
 // erase takes several passes if the disk has no room to copy all packs at once. It ends with one that gets no further.
-// A pass may fill the disk only after one whose replaced files have gone, since a reader that kept those would keep its too.
+// A pass may fill the disk only once the readers of the pass before have gone, since they would keep its replaced files too.
 func (c *collector) erase(ctx context.Context, opts CollectOptions) (total Collected, _ error) {
 	for unerased := math.MaxInt; ; unerased = total.FilesWithoutRoom {
 		couldBorrow := opts.mayBorrow
@@ -31,10 +31,35 @@ func (c *collector) erase(ctx context.Context, opts CollectOptions) (total Colle
 			return total, err
 		}
 		held, err := c.awaitReplacedFiles(ctx)
-		opts.mayBorrow = len(held) == 0
 		total.FilesInUse = len(slices.DeleteFunc(held, func(name files.Name) bool { return name.Kind == files.Index })) // which has no rows
-		if err != nil || total.FilesWithoutRoom == 0 || !opts.mayBorrow || couldBorrow && total.FilesWithoutRoom >= unerased {
+		if err != nil || total.FilesWithoutRoom == 0 || total.FilesInUse > 0 || couldBorrow && total.FilesWithoutRoom >= unerased {
 			return total, err
+		}
+		if opts.mayBorrow, err = c.outwaitReaders(ctx); !opts.mayBorrow {
+			return total, err
+		}
+	}
+}
+
+// outwaitReaders reports whether those who read the packs now let go of them in a moment. A new manifest tells them from
+// later readers, who share the store's own hold.
+func (c *collector) outwaitReaders(ctx context.Context) (bool, error) {
+	if err := c.store.flusher.commit(ctx, func(*catalog) {}); err != nil {
+		return false, err
+	}
+	return c.awaitReaders(ctx, func() (bool, error) {
+		return !slices.ContainsFunc(c.store.state.Load().saved.Packs, func(p packFile) bool { return p.File.Holds() > 1 }), nil
+	})
+}
+
+// awaitReaders gives readers a moment, and reports whether they have gone.
+func (c *collector) awaitReaders(ctx context.Context, haveGone func() (bool, error)) (bool, error) {
+	const patience, interval = 2 * time.Second, 20 * time.Millisecond
+	for deadline := time.Now().Add(patience); ; {
+		if gone, err := haveGone(); gone || err != nil || c.store.opts.SyncInterval == 0 || time.Now().After(deadline) {
+			return gone && err == nil, err
+		} else if !parallel.Sleep(ctx, interval) {
+			return false, ctx.Err()
 		}
 	}
 }
@@ -84,12 +109,13 @@ func (c *collector) erasePrunedEntries(ctx context.Context, result *Collected) e
 
 // awaitReplacedFiles gives readers a moment to let go of the files that the catalog does not name. It returns those that are left.
 func (c *collector) awaitReplacedFiles(ctx context.Context) ([]files.Name, error) {
-	const patience, interval = 2 * time.Second, 20 * time.Millisecond
 	s := c.store
 	left, err := s.dir.List()
-	for deadline := time.Now().Add(patience); err == nil; {
-		var found []files.Name
-		found, err = s.dir.List()
+	if err != nil {
+		return nil, err
+	}
+	_, err = c.awaitReaders(ctx, func() (bool, error) {
+		found, err := s.dir.List()
 		unnamed := map[files.Name]bool{}
 		for _, name := range found {
 			unnamed[name] = true
@@ -98,12 +124,8 @@ func (c *collector) awaitReplacedFiles(ctx context.Context) ([]files.Name, error
 			delete(unnamed, f.Name)
 		}
 		left = slices.DeleteFunc(left, func(name files.Name) bool { return !unnamed[name] })
-		if len(left) == 0 || s.opts.SyncInterval == 0 || time.Now().After(deadline) {
-			break
-		} else if !parallel.Sleep(ctx, interval) {
-			return left, ctx.Err()
-		}
-	}
+		return len(left) == 0, err
+	})
 	return left, err
 }
 

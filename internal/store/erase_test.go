@@ -165,6 +165,22 @@ func (d sizedDisk) Space(string) (free, total uint64, _ error) {
 	return free, d.size, nil
 }
 
+// withGarbageInEachPack has a real disk of 1 MiB that is over half full.
+func withGarbageInEachPack(t *testing.T) (_ *fixture, root string) {
+	root, limits, opts := t.TempDir(), roomyLimits(), testOptions(vfs.NewMem())
+	limits.packBytes = 32 << 10
+	opts.FS, opts.Dir = sizedDisk{disk.System, root, 1 << 20}, filepath.Join(root, "data")
+	f := newFixture(t, opts, limits)
+	for i := 0; f.spareBytesAtLeast(360 << 10); i++ {
+		f.push(fmt.Sprint(i), f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 2000}))
+		f.push("draft", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 1, LeafSize: 100}))
+		require.NoError(t, f.Sync(t.Context()))
+	}
+	f.drop("draft")
+	require.NoError(t, f.Sync(t.Context()))
+	return f, root
+}
+
 func TestAnErasureDoesNotFillTheDiskBesideWhatKeepsTheOldFiles(t *testing.T) {
 	for name, keep := range map[string]func(f *fixture, root string) (release func()){
 		"a reader": func(f *fixture, _ string) func() { return f.View().Release },
@@ -178,17 +194,7 @@ func TestAnErasureDoesNotFillTheDiskBesideWhatKeepsTheOldFiles(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			root, limits, opts := t.TempDir(), roomyLimits(), testOptions(vfs.NewMem())
-			limits.packBytes = 32 << 10
-			opts.FS, opts.Dir = sizedDisk{disk.System, root, 1 << 20}, filepath.Join(root, "data")
-			f := newFixture(t, opts, limits)
-			for i := 0; f.spareBytesAtLeast(360 << 10); i++ {
-				f.push(fmt.Sprint(i), f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 2000}))
-				f.push("draft", f.origin.Tree(chunktest.Shape{Depth: 1, Fanout: 1, LeafSize: 100}))
-				require.NoError(t, f.Sync(t.Context()))
-			}
-			f.drop("draft")
-			require.NoError(t, f.Sync(t.Context()))
+			f, root := withGarbageInEachPack(t)
 			release := keep(f, root)
 			for range 4 {
 				require.NotZero(t, f.erase(f.Head().Position).FilesWithoutRoom)
@@ -199,6 +205,20 @@ func TestAnErasureDoesNotFillTheDiskBesideWhatKeepsTheOldFiles(t *testing.T) {
 			f.requireErased()
 		})
 	}
+}
+
+func TestAnErasureThatCopiedNothingStillHeedsItsReader(t *testing.T) {
+	f, root := withGarbageInEachPack(t)
+	eraseBesideReader := func() (spare int64) {
+		defer f.View().Release()
+		require.NotZero(t, f.erase(f.Head().Position).FilesWithoutRoom)
+		return f.Room().Spare
+	}
+	eraseBesideReader() // which joins the small packs
+	require.NoError(t, os.WriteFile(filepath.Join(root, "other"), make([]byte, f.Room().Spare-f.space.tightBelow()), 0o600))
+	require.Greater(t, eraseBesideReader(), f.space.tightBelow()-16<<10)
+	require.Zero(t, f.erase(f.Head().Position).FilesWithoutRoom)
+	f.requireErased()
 }
 
 // TestErasuresAgainstModel has them fail and lose power, among whole chunks, deltas and scripts.

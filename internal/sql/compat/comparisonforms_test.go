@@ -172,3 +172,16 @@ func TestWritesTellLongKeysApart(t *testing.T) {
 		compattest.Case{Query: "SELECT COUNT(*) FROM t WHERE v BETWEEN 0 AND ?", Args: []any{float64(1 << 63)}, Want: "2"},
 	)
 }
+
+func TestATextIsTrueIfItsNumberIsNotZero(t *testing.T) {
+	var cases []compattest.Case
+	for _, condition := range []string{
+		"nr", "nr IS TRUE", "NOT (nr IS FALSE)", "nr AND id", "nr OR id = 0", "nr XOR id = 0", "IF(nr, 1, 0)", "CASE WHEN nr THEN 1 END",
+		"id = 1 AND (id = 0 OR '12E')", "id = 1 OR NOT '12E'",
+	} {
+		cases = append(cases, compattest.Case{Query: "SELECT GROUP_CONCAT(id) FROM houses WHERE " + condition, Want: "1"})
+	}
+	compattest.Run(t, []string{
+		"CREATE TABLE houses (id INT PRIMARY KEY, nr VARCHAR(9))", "INSERT INTO houses VALUES (1, '12E'), (2, '0E'), (3, 'NaN')",
+	}, cases...)
+}

@@ -46,6 +46,11 @@ func TestARandomOperandIsDrawnOnceForItsRow(t *testing.T) {
 	const arms = "SELECT COUNT(arm) + COUNT(DISTINCT arm) FROM "
 	compattest.Run(t, threeHundredJobs,
 		afterWrites(arms+"jobs", "303", "UPDATE jobs SET arm = "+arm),
+		afterWrites(arms+"trial", "303", "CREATE TABLE trial (id INT PRIMARY KEY, arm CHAR(1) DEFAULT ("+arm+"))",
+			"INSERT INTO trial (id) SELECT id FROM jobs"),
+		afterWrites("SELECT COUNT(late) FROM jobs", "300", "ALTER TABLE jobs ADD late CHAR(1) DEFAULT ("+arm+")"),
+		compattest.Case{Query: "SELECT COUNT(CASE UUID_SHORT() % 2 WHEN 0 THEN 1 WHEN 1 THEN 2 END) FROM jobs", Want: "300"},
+		compattest.Case{Query: "SELECT COUNT(CASE (SELECT FLOOR(RAND() * 2)) WHEN 0 THEN 1 WHEN 1 THEN 2 END) FROM jobs", Want: "300"},
 		afterWrites("SELECT COUNT(part) FROM split", "300", "INSERT INTO split SELECT id, "+arm+" FROM jobs"),
 		afterWrites("SELECT COUNT(part) FROM split", "40",
 			"INSERT INTO split VALUES "+strings.Repeat("(1, "+arm+"), ", 39)+"(1, "+arm+")"),

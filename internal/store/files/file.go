@@ -112,6 +112,9 @@ func OpenLimit() int {
 // Hold keeps the file until a matching Release. The caller must know that it is held already.
 func (f *File) Hold() { f.holds.Add(1) }
 
+// Holds counts the holds that are not yet released.
+func (f *File) Holds() int { return int(f.holds.Load()) }
+
 // Release gives up one hold.
 func (f *File) Release() {
 	if f.holds.Add(-1) > 0 {

@@ -27,6 +27,12 @@ func drawOnce(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity
 	return drawn, transform.TreeIdentity(plantree.IsSameScalar(drawn, root)), err
 }
 
+// WithOperandsDrawnOnce is for a default, which no plan holds.
+func WithOperandsDrawnOnce(ctx *sql.Context, definition sql.Expression) (sql.Expression, error) {
+	drawn, _, err := drawer{}.replacer(ctx).In(ctx, definition)
+	return drawn, err
+}
+
 type drawer struct {
 	tables map[sql.Node]*plantree.TableDraw
 	// repeats is set where a table may be read more than once.
@@ -95,7 +101,7 @@ func (d drawer) replacer(ctx *sql.Context) (r plantree.Replacer) {
 			}
 			return n.WithQuery(body), nil
 		case *expression.Case:
-			if !plantree.Draws(n.Expr) {
+			if !drawsAtAll(ctx, n.Expr) {
 				return nil, nil
 			}
 			first, operand := drawOperand(n.Expr)
@@ -106,7 +112,7 @@ func (d drawer) replacer(ctx *sql.Context) (r plantree.Replacer) {
 			}
 			e = expression.NewCase(nil, branches, n.Else)
 		case *expression.Between:
-			if !plantree.Draws(n.Val) {
+			if !drawsAtAll(ctx, n.Val) {
 				return nil, nil
 			}
 			first, operand := drawOperand(n.Val)
@@ -122,6 +128,10 @@ func (d drawer) replacer(ctx *sql.Context) (r plantree.Replacer) {
 		return e, err
 	}
 	return r
+}
+
+func drawsAtAll(ctx *sql.Context, operand sql.Expression) bool {
+	return operand != nil && plantree.HasPart(ctx, operand, plantree.IsVolatileExpression)
 }
 
 // drawOperand returns a branch of a CASE that draws a value and is never taken, and that value for the later branches.

@@ -2,6 +2,7 @@ package plantree
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 )
@@ -28,7 +29,7 @@ func IsVolatileExpression(e sql.Expression) bool {
 	case subqueryRunner:
 		return e.Query().Volatile
 	case sql.FunctionExpression:
-		return slices.Contains(VolatileFunctions, e.FunctionName())
+		return slices.Contains(VolatileFunctions, strings.ToLower(e.FunctionName()))
 	}
 	return false
 }

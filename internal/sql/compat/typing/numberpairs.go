@@ -39,6 +39,9 @@ func pairNumbers(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.
 		n.pairsNumbers = true
 		return n, transform.NewTree, nil
 	}
+	if tested, same, err := withTextsTested(ctx, e); same == transform.NewTree || err != nil {
+		return tested, same, err
+	}
 	return inEveryForm(ctx, e, asOneNumberType)
 }
 

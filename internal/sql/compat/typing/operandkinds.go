@@ -36,7 +36,7 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 	case *function.If:
 		return castChildren(ctx, e, 1, lacksTruth, types.Float64)
 	case *expression.Case:
-		return withNumbersForConditions(ctx, e)
+		return withNumbersForConditions(ctx, e, lacksTruth)
 	case *expression.Like:
 		return castChildren(ctx, e, 2, isMisspelt, types.LongText)
 	case sql.FunctionExpression:

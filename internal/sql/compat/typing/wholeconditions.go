@@ -16,8 +16,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
-// The engine cannot take a document or a TIME for the condition of WHERE, ON or HAVING. Those of operators and functions
-// are in operandkinds.go.
+// The engine cannot take a document or a TIME for the condition of WHERE, ON or HAVING, and takes the text 12E for false.
+// The conditions of operators and functions are in OperandKinds, and for texts in NumberPairs.
 func WholeConditions() hook.Correction {
 	return hook.Correction{Name: "wholeconditions", Plan: hook.OverPlan(testWholeConditions), PlansSimpleWrites: true}
 }
@@ -25,7 +25,13 @@ func WholeConditions() hook.Correction {
 func lacksTruth(typ sql.Type) bool { return coerce.IsTimespan(typ) || types.IsJSON(typ) }
 
 func testWholeConditions(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	needsTest := func(e sql.Expression) bool { return e != nil && e.Resolved() && lacksTruth(e.Type(ctx)) }
+	needsTest := func(e sql.Expression) bool {
+		if e == nil || !e.Resolved() {
+			return false
+		}
+		typ := e.Type(ctx)
+		return lacksTruth(typ) || types.IsText(typ)
+	}
 	return transform.NodeWithOpaque(ctx, root,
 		func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 			switch node.(type) {
@@ -37,12 +43,18 @@ func testWholeConditions(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 			if len(conditions) != 1 {
 				return node, transform.SameTree, nil
 			}
-			// The optimizer evaluates a constant IF before OperandKinds has seen it.
+			// The optimizer evaluates a constant condition before OperandKinds and NumberPairs have seen it.
 			condition, changed, err := plantree.Replacer(func(e sql.Expression) (sql.Expression, error) {
-				if choice, ok := e.(*function.If); !ok || !needsTest(choice.Children()[0]) {
+				if !e.Resolved() {
 					return nil, nil
 				}
-				cast, _, err := castOperands(ctx, e)
+				cast, same, err := withTextsTested(ctx, e)
+				if same == transform.SameTree && plantree.IsOfType[*function.If](e) {
+					cast, same, err = castOperands(ctx, e)
+				}
+				if same == transform.SameTree {
+					return nil, err
+				}
 				return cast, err
 			}).In(ctx, conditions[0])
 			if err != nil {
@@ -70,9 +82,24 @@ func isNotZero(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return expression.NewNot(expression.NewEquals(e, expression.NewLiteral(int64(0), types.Int64)))
 }
 
+// withTextsTested reads a text that is a condition as a comparison with a number does.
+func withTextsTested(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.Not, *expression.And, *expression.Or, *expression.Xor, *expression.IsTrue:
+		return castChildren(ctx, e, len(e.Children()), types.IsText, types.Float64)
+	case *function.If:
+		return castChildren(ctx, e, 1, types.IsText, types.Float64)
+	case *expression.Case:
+		return withNumbersForConditions(ctx, e, types.IsText)
+	}
+	return e, transform.SameTree, nil
+}
+
 // withNumbersForConditions is for the conditions of a CASE, in which a document is read as a number.
-func withNumbersForConditions(ctx *sql.Context, c *expression.Case) (sql.Expression, transform.TreeIdentity, error) {
-	needsCast := func(b expression.CaseBranch) bool { return b.Cond.Resolved() && lacksTruth(b.Cond.Type(ctx)) }
+func withNumbersForConditions(
+	ctx *sql.Context, c *expression.Case, isCast func(sql.Type) bool,
+) (sql.Expression, transform.TreeIdentity, error) {
+	needsCast := func(b expression.CaseBranch) bool { return b.Cond.Resolved() && isCast(b.Cond.Type(ctx)) }
 	if c.Expr != nil || !slices.ContainsFunc(c.Branches, needsCast) {
 		return c, transform.SameTree, nil
 	}

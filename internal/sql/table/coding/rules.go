@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/planning"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -99,6 +100,9 @@ func (c *Coder) LoadRules(ctx *sql.Context) (*Rules, error) {
 			}
 		}
 		if all[i], err = typing.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+			return nil, err
+		}
+		if all[i], err = planning.WithOperandsDrawnOnce(ctx, all[i]); err != nil {
 			return nil, err
 		}
 		if all[i], err = typing.WithNumberPairs(ctx, all[i]); err != nil {
