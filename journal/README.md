@@ -280,6 +280,15 @@ Read [the architecture](../docs/architecture.md) before these.
 - [failed-syncs](failed-syncs.md): what Linux does after a failed sync, and an audit of every file that is synced
 - [what-mending-the-roots-cost](what-mending-the-roots-cost.md): the price in lag, merges and CPU of the fixes after `49fb151c`, and of signed entries
 - [both-sides-migrate](both-sides-migrate.md): schemas merge three-way, and edits follow a renamed table or another collation
+- [one-check-before-a-commit](one-check-before-a-commit.md): what an entry expects, so that no queue or turn keeps a write right
+- [a-turn-is-a-lease](a-turn-is-a-lease.md): who loses a branch's turn, when, and when a write gives up
+- [a-disk-that-hangs](a-disk-that-hangs.md): how a node knows that its disk hangs, and ends the writes that wait for it
+- [counting-memory](counting-memory.md): which rule bounds which memory, loans, and parts that cached values share
+- [one-oversight-for-all-statements](one-oversight-for-all-statements.md): how a lookup comes to be listed, timed and stopped, without paying for it while it is short
+- [merges-cross-known-steps](merges-cross-known-steps.md): a changed row crosses only the steps of a migration that are known to keep values
+- [merged-definitions](merged-definitions.md): an altered or merged table is judged as a new one would be
+- [notes-of-a-commit](notes-of-a-commit.md): telling a commit's notes from its user's text
+- [joining-bases](joining-bases.md): merging after many crosswise merges
 - [leads-history](leads-history.md): suspected races of unique keys, locks and merges, each tried on the real program
 - [leads-trust](leads-trust.md): suspected holes in rights, datagrams and patches, and which were real
 - [signing-the-log](signing-the-log.md): how entries, proofs and snapshots became the primaries' own word, which no relay can forge

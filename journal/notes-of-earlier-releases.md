@@ -2,6 +2,98 @@
 
 These are the notes as each release had them, with every mended bug and changed answer. [The changelog](../CHANGELOG.md) has their upgrade steps, and maps these commits to version numbers.
 
+## 10173b19
+
+These are the changes since `62e3f35c`. [The journal](bugs/README.md#found-at-62e3f35c-or-later) has each bug.
+
+### Upgrade steps
+
+- **Check that your backups exist.** Under the systemd unit, a `seed` into `/tmp` or `/var/tmp` was lost when the node stopped. `seed` into a directory must now see that
+  directory itself. From another machine, or for a path that exists only in the node's container, add `--unseen`.
+- **`promote` needs `--all-named`** unless half of the old primaries are asked, with or without tokens, and for every restore or trial of a backup. Name each replica that joined
+  with a token with `--survivor`, or stop it, and add the flag to your scripts. `POST /v1/promote` to a running backup needs `force`.
+- `promote` refuses if it could not copy history that a survivor may have, for lack of room, time or an answer. Correct that and run it again, or give it up with `--force`.
+- **Give dumps a user of their own:** `relaychain user add dumper --role read-only`. A read lock now [covers its user on its node](../docs/reference/sql.md#dumps), whose other reads get
+  error 1297 while mydumper starts, and for all of a dump with `--lock-all-tables`. Two dumps that overlap on one node need a user each.
+- **A merge, pick or revert can be refused** across an `ADD` and an unrelated `DROP`, across a copy that converts its values or has only NULLs, across a backfill and a `DROP`, or where both sides have
+  moved a column or added it again. That includes the delete of a row with a value in such a column, and a `DROP` beside which another column got its first value,
+  or a row's value of the dropped one. Add the flag that the error names, such as
+  `'--column=roads.name=name_en'`, or `'--column=roads.name='` for a column that is gone.
+- **`dolt_merge` takes its source as it read it.** It has all that was confirmed there before it began, and may leave a write that lands meanwhile for the next merge. If you need that one too,
+  stop the source's writers first. A merge still runs again if its source is reset or amended, and fails if it is deleted.
+- **`--ours` and `--theirs` take only the cells that conflict,** and keep the other side's edits of the row. A mixed row that breaks a check is refused. A column with `ON UPDATE CURRENT_TIMESTAMP` takes the later time.
+  To take a whole row, give it the same values on both branches first. The previews also list rows that would break a constraint, in a new last column `violation`. For that they try the merge, and take up to eight times as long.
+- Load `deploy/alerts.yml` again. `status` has the new columns `LAG`, `LINK` and `OWN`, and in its JSON a member that the leader has not heard is `unheard`, not `joining` or `stale`.
+- At a primary, a transaction that may write ignores `@@relaychain_max_staleness`, and gets error 1297 without a majority. Use autocommit or `START TRANSACTION READ ONLY` for stale reads there.
+- After error 1213 at DDL or another implicit commit, or within a `READ COMMITTED` transaction, send `ROLLBACK` or `BEGIN` before the next write. Until then writes get 1213.
+- Dolt before 2.0 can no longer delete a ref or move a tag by a push, nor can any Dolt through a proxy that moves calls between connections. Use the SQL call that the error names.
+- `REPLACE ... ON DUPLICATE KEY UPDATE` gets error 1064, as in MySQL. It ran as an upsert: write `INSERT`.
+- Turn compression off in clients that insist on it, such as PHP's PDO. They hung, and now get error 3922.
+- Error 1235 refuses a `DATE` in `IN`, `ANY` or `ALL` beside a text with a time of day, and a new formula or check that has JSON `BETWEEN` a `BIGINT`, or `COALESCE` of JSON in a `BETWEEN`, or matches or trims bytes in a text
+  that is not UTF-8. Write the `CAST` that it names, in older dumps too.
+
+### New
+
+- `accept_writes` lets a relay or replica [take writes](../docs/guides/editing.md), so that a distant editor's statements do not each cross the link. It is off by default.
+- `CALL relaychain_publish(REVISION, BRANCH)` commits a state [without its history](../docs/guides/publishing.md).
+- The dashboard, `status` and the metrics give the measured lag of each node and name its cause, to a `monitor` too. The chart keeps the last hour.
+- [Merges](../docs/reference/tables.md#merges) join schemas that both sides have changed, and follow a renamed table, another collation or a narrower type. `dolt_schema_diff` shows both definitions of each changed table.
+- `trust_disks`, which is off by default, lets a majority go on 10 s after a power cut. One `voter vouch` reaches every primary that waits.
+- `ST_Simplify`.
+- A Dolt client with a request under way counts against its user's `--connections`. `serve --backup` refuses the directory of a running node.
+
+### Quicker
+
+Edits of hundreds or thousands of rows, and their merges, [reach the replicas sooner](../docs/performance.md#real-edits). Merges of busy branches no longer hold each other up, or stall for seconds.
+They are fewer bytes on every link. A primary fills its `cache_size` sooner, and takes up to 96 MiB more to build trees while statements run.
+It asks for huge pages, so its virtual size starts up to 4 GiB larger.
+
+A minority's slow disks delay no small write. A leader, relay or courier that is short of CPU is left for another, and thousands of busy readers delay changes far less.
+In a rush of commits, followers make a leaf only when it is read. That takes a third off a relay's CPU, sends a quarter more bytes, and makes an uncached read of such a leaf three times as slow.
+
+A relay is back on its short cut within 5 s after an import, an overload or an outage, which could take 20 minutes. For that, with `discover`, it keeps an idle link to every primary.
+Replicas no longer take their own copies when a courier is late, which could keep their relay's uplink full for good. Many followers join at once sooner.
+A node that has missed thousands of changes shows them before it has their data, and a branch that is read does not wait behind a flood on others.
+Empty replicas share a first copy of any size, and not only its first 4 GiB. A node that catches up no longer makes its upstream read the history that it already has.
+
+A search by place no longer reads shapes that lie elsewhere. For that a node keeps boxes in `cache_size` and in a temporary file, which takes at most a tenth of the free disk.
+Spatial indexes serve joins, subqueries, `OR`, bounds on a distance and `ORDER BY ST_Distance(...) LIMIT`. `->>` and its like read a document without parsing it.
+Reads by key stay quick with a tag, a comment or a list of up to 4,000 keys. Sorts with a `LIMIT` and totals decode only what they need.
+`dolt_log` finds a hash or its newest commits without reading the history, and `information_schema` reads only the tables that a query names.
+The first search of an index under a Unicode collation no longer reads it whole after each start. A table's first generated key no longer reads every branch. `verify` reads a cold disk in order.
+
+### Mended
+
+| Area | What went wrong |
+|---|---|
+| Merges | A value was lost, or landed in another column, after a column was copied, rebuilt or replaced. `--ours` could then leave out the other side's new rows, and `--column=TABLE.OLD=` put old values into a column that was added again |
+| Transactions | Two could both hold a lock row, so racing copies of knex ran a migration twice. A renamed table generated `AUTO_INCREMENT` values again that another node had given and rolled back |
+| Disks | A failed sync of the Raft log was trusted after a restart, and so was a large commit's failed write |
+| Backups | A stalled connection hung `seed` and `restore`. An interrupted `restore` began again, and now goes on from what it has. The image could not serve a backup |
+| Promotion | It could miss a joined replica, or give up history in silence, also while no relay answered. A cluster's first token no longer needs every node to be in touch |
+| Dumps | A worker in another process could tear one. `--routines` left out Dolt's stored functions, and procedures that were written under `ANSI_QUOTES`. `FLUSH TABLES WITH READ LOCK` under `LOCK TABLES` locked nothing, and now gets error 1192 |
+| Dolt | A push on write could delete a branch. A push could fail while another of the same commit finished |
+| Clocks | A lone primary took a slewed clock for an unchanged one |
+| SQL | After a comment that began with `/*/`, code for a later MySQL was run. Bytes were compared with the UTF-8 of a text in another character set. A subquery's text lost its time of day beside a `DATE`. A pool kept its connections to a stale node, whose pings now fail. `COALESCE` of JSON in a `BETWEEN`, and half a code unit of UTF-16, differed from MySQL. A spatial index was listed as `BTREE`. The count of warnings stopped at 1,024 |
+| Reads | A primary that had just lost its disk failed those that followers passed up to it |
+| Links | A node that listens on all addresses sent datagrams from another than the one that was called |
+
+The benchmark's `changesets` take `--no-merges`, `--one-branch` and `--replicas 0`, and report the CPU for each and where the time goes. A tenth of its other queries are now windows of a map: say `--windows 0` to compare with older figures, or to use an older `--dir`. With `--system postgresql` the changesets now need PostGIS, and get the readers of `--queries`.
+
+For developers: `make soak` searches for rare failures, and `make test` takes the simulations' order from the Go sources. The simulator's `-order` is now that of `go run ./test/suite`.
+
+### Additions to formats
+
+None needs a step, and earlier releases cannot read the first two.
+
+- A bundle in a log may end with signposts or name its leaves, an entry may have its bundle's hash, a patch may have coordinates as decimal steps, and a follower's pack may have a leaf's script.
+- The Raft log may have several joins in one command, a merge's guard on its source, and the tickets of followers that take writes.
+- A commit may end in `RCL2`. An earlier release, as at a partner's mirror, takes it for Dolt's, so its merges are slower and more cautious.
+- A table of 2,048 rows or more with an index under a Unicode collation gains a seal of 20 bytes, so its hash is not the one that Dolt would give the same rows. The `ALTER TABLE` that adds its first such index builds the others again.
+- A primary's milestone in `/dev/shm` has grown. An earlier release takes it for a reboot.
+- A node keeps a file `NOTEBOOK`, which may be deleted. A database with over 3,000 branches gains the property `census`, and one entry in every 1,024 for it.
+- A squash may have lines that begin `Copied inexactly:` in its message, and a publication a `Source stamp`: keep them.
+
 ## 62e3f35c
 
 These are the changes since `49fb151c`, and all mend bugs. [The journal](bugs/README.md#found-at-49fb151c-or-later) has each.

@@ -1292,7 +1292,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A promotion drops a source of the log after 5 s, and goes on without a word](promotion-drops-silent-source.md) |
 | 1 | fixed | [A promotion takes a failed fetch for a commit that nobody has](promotion-takes-silence-for-absence.md) |
 | 1 | fixed | [While no relay answers, a promotion gives up a deleted branch that a running replica has](promotion-without-relays-skips-replicas.md) |
-| 1 | fixed | [A publication without `--tables` shows every table to a partner who is granted it afterwards](publication-leaks-by-a-later-grant.md) |
+| 1 | open | [A publication without `--tables` shows every table to a partner who is granted it afterwards](publication-leaks-by-a-later-grant.md) |
 | 1 | fixed | [A first publication without `--tables` shows every table to those whose grant has a pattern](publication-leaks-through-a-pattern.md) |
 | 1 | fixed | [A resumed `restore` trusts bytes whose sync failed](resumed-restore-trusts-failed-sync.md) |
 | 1 | fixed | [After the revert of a rebuild that renames a column, a merged new row loses its value](reverted-rebuild-loses-renamed-column.md) |
@@ -1366,3 +1366,165 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A push fails if an indexed formula overflows in any of its commits](indexed-failing-formula-refuses-push.md) |
 | 3 | fixed | [A column that a squash added and dropped stays beside its copy](squash-hides-a-passing-column.md) |
 | 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |
+
+## Found at 10173b19 or later
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [A listing that breaks off lets a drill's backup stand for the cluster](broken-listing-hides-drill.md) |
+| 1 | fixed | [A bulk `UPDATE` mixes up long keys](bulk-update-mixes-up-long-keys.md) |
+| 1 | fixed | [A commit across a promotion never ends](commit-across-promotion-stops-branch.md) |
+| 1 | fixed | [Each transaction of 200 rows leaves its edits in memory](committed-edits-stay-in-memory.md) |
+| 1 | fixed | [A grant opens a branch of that name that was deleted or reset before it](deleted-publication-stays-readable.md) |
+| 1 | fixed | [After a release is edited, the next publication tells merges nothing](edited-release-loses-its-stamp.md) |
+| 1 | fixed | [`gc --full` fills the disk beside a backup or a reader, and writes stop](erasure-beside-backup-stops-writes.md) |
+| 1 | fixed | [A directory whose sync has failed is trusted at its next sync](failed-directory-sync-is-trusted.md) |
+| 1 | fixed | [The feed's consumers kill a replica when a large database is dropped](feed-of-drop-kills-node.md) |
+| 1 | fixed | [Its first follower stops an only primary that has one wrong bit in an old entry](first-follower-stops-only-primary.md) |
+| 1 | fixed | [Transactions of one statement each kill a primary](first-writes-kill-primary.md) |
+| 1 | open | [Dolt and earlier releases can hide a type that a column went through](foreign-commit-hides-a-type.md) |
+| 1 | fixed | [A write lands on a stale read of another database when the lead moves](handover-lands-stale-read.md) |
+| 1 | fixed | [An edited row without a key gets an added column's later default](keyless-edit-gets-later-default.md) |
+| 1 | fixed | [A killed commit hides itself from the next writer](killed-commit-hides-rival.md) |
+| 1 | fixed | [Lookups by lists of keys kill a replica](listed-lookups-kill-node.md) |
+| 1 | fixed | [A crowd of lookups by lists kills a replica](lookups-of-lists-kill-node.md) |
+| 1 | fixed | [A follower's write lands on a stale read of another database when its line breaks](lost-turn-lands-stale-read.md) |
+| 1 | fixed | [A primary dies when a limit on its data segment is set after its start](mapped-heap-meets-data-limit.md) |
+| 1 | fixed | [A merged row gets the first member of a required ENUM](merge-gives-first-enum-member.md) |
+| 1 | fixed | [A merged row keeps the result of a formula whose input is another column now](merge-keeps-formula-of-former-column.md) |
+| 1 | fixed | [An edit to NULL is lost in a column that both sides added](merge-loses-null-in-picked-column.md) |
+| 1 | fixed | [A merge moves an instant of the repeated hour](merge-shifts-repeated-hour.md) |
+| 1 | fixed | [A merged row breaks a check beside a column that was added again](merge-skips-check-of-readded-column.md) |
+| 1 | fixed | [A merge skips the types that a column went through](merge-turns-members-into-places.md) |
+| 1 | fixed | [A merged row gets a migration's placeholder if the table was empty](merged-row-gets-placeholder.md) |
+| 1 | fixed | [A data directory that was just moved is lost in a power cut](moved-data-lost-in-power-cut.md) |
+| 1 | fixed | [After an older tag is published, a value merges into an earlier column of its name](older-publication-takes-newer-value.md) |
+| 1 | fixed | [One idle transaction kills a primary](open-transaction-kills-primary.md) |
+| 1 | fixed | [A cherry-pick into a branch of releases edits another row](pick-into-release-edits-other-row.md) |
+| 1 | fixed | [A message that quotes the notes of a squash swaps the values of later merges](quoted-message-moves-values.md) |
+| 1 | fixed | [An edit lands in another row of a reload that renamed a column](reimport-under-new-heading-crosses-rows.md) |
+| 1 | fixed | [A publication to a branch of its source tells nothing of a replaced column](release-branch-hides-replaced-column.md) |
+| 1 | fixed | [Changes are lost or misdirected after a reload under other keys](reload-under-new-keys-loses-changes.md) |
+| 1 | fixed | [An edit lands in another row after a key was replaced by a copy](renumbered-key-takes-edit-of-other-row.md) |
+| 1 | fixed | [A reset hides a rival that is under way](reset-hides-rival-from-lock.md) |
+| 1 | fixed | [A procedure commits past another's change to a locked table](reset-passes-table-lock.md) |
+| 1 | fixed | [A message that begins like a revert's brings a dropped column back](revert-in-message-revives-column.md) |
+| 1 | fixed | [After a release is reverted, the next publication tells merges nothing](reverted-release-loses-its-stamp.md) |
+| 1 | fixed | [A table that is published again after a rollback takes values into the wrong columns](rollback-past-table-crosses-columns.md) |
+| 1 | fixed | [A voter whose disk works again dies out of memory](thawed-voter-runs-out-of-memory.md) |
+| 1 | fixed | [After a second import by GDAL, --theirs empties a row](theirs-after-import-empties-row.md) |
+| 1 | fixed | [A locking read AS OF a branch locks another at the same commit](twin-branch-takes-lock.md) |
+| 1 | open | [If both sides load a table anew under other keys, a delete is lost](two-reloads-lose-a-delete.md) |
+| 1 | fixed | [An undo of very many branches kills a primary](undo-of-many-branches-kills-primary.md) |
+| 1 | fixed | [A wide `BIT` is compared as a double](wide-bits-compare-as-doubles.md) |
+| 1 | fixed | [Reading many wide tables kills a replica](wide-tables-outgrow-cache.md) |
+| 1 | fixed | [Searches by place for slow clients kill a replica](windows-of-slow-clients-kill-node.md) |
+| 2 | fixed | [`[[:alpha:]]` misses the vowel signs of Thai and Hindi](alpha-class-misses-vowels.md) |
+| 2 | fixed | [An ALTER TABLE at a follower stops the branch's writers](alter-at-follower-stops-writers.md) |
+| 2 | fixed | [Amends of other branches starve a merge](amends-elsewhere-starve-merges.md) |
+| 2 | fixed | [An archive takes a relay that does not answer for one that has nothing](archive-takes-silent-keeper-for-empty.md) |
+| 2 | fixed | [A bot stops the writers of a branch that it may not read](bot-stops-hidden-branch.md) |
+| 2 | fixed | [An index finds nothing below the double 2^63](bound-at-two-to-63-loses-rows.md) |
+| 2 | fixed | [A broken link reads as a missing chunk](broken-link-reads-as-missing-chunk.md) |
+| 2 | fixed | [A merge at a follower that lacks data stops the branch's writers](cold-merge-at-follower-stops-writers.md) |
+| 2 | fixed | [A replica that reads through gives rows twice](cold-tags-repeat-rows.md) |
+| 2 | fixed | [`CONVERT` drops the letter after one that it lacks](convert-drops-last-letter.md) |
+| 2 | fixed | [Merges take ever longer when branches merge each other crosswise](crossing-merges-never-end.md) |
+| 2 | fixed | [A default's `CASE` draws its random operand for each branch](default-draws-for-each-branch.md) |
+| 2 | fixed | [A stream of deletes keeps a replica from filling a long gap](deletes-starve-the-fill.md) |
+| 2 | fixed | [The end of a failed write fails a start or a seed](end-of-failed-write-is-unreadable.md) |
+| 2 | fixed | [A second `gc --full` beside a reader stops the writes](erasure-borrows-after-empty-pass.md) |
+| 2 | fixed | [A follower keeps asking the former keeper of the named locks](follower-asks-former-lock-keeper.md) |
+| 2 | fixed | [A follower goes on writing through a voter whose disk hangs](follower-stays-with-hung-voter.md) |
+| 2 | fixed | [A formula keeps the name of a table that is called `events`](formula-of-table-named-events.md) |
+| 2 | fixed | [A full voter and its only follower wait for each other](full-voter-and-its-follower-stay-stale.md) |
+| 2 | fixed | [The text `'12E'` equals 12, and is false](house-number-with-e-is-false.md) |
+| 2 | fixed | [The house number `'12E'` is zero beside a number](house-number-with-e-is-zero.md) |
+| 2 | fixed | [A cold read never ends while the disk of its cache hangs](hung-cache-stops-cold-reads.md) |
+| 2 | fixed | [A voter whose disk hangs stays in the balancer, and never ends a large write](hung-voter-swallows-large-writes.md) |
+| 2 | fixed | [The sessions of a lagging follower starve a branch](lagging-follower-starves-branch.md) |
+| 2 | fixed | [Two transactions both hold a lock row that each adds and removes](lock-row-in-one-transaction.md) |
+| 2 | fixed | [A long message keeps a commit, and its branch, busy past the timeout](long-message-outlasts-timeout.md) |
+| 2 | fixed | [A lookup names a column with the comma before it](lookup-names-column-with-comma.md) |
+| 2 | fixed | [A merge of two bases fails with "chunk is missing"](merge-of-two-bases-misses-chunk.md) |
+| 2 | fixed | [Lookups of the nearest shapes delay changes and other users](nearest-lookups-delay-changes.md) |
+| 2 | fixed | [A negative bound empties the search of a `BIT(64)`](negative-bound-empties-bit-index.md) |
+| 2 | fixed | [A MODIFY lets a spatially indexed column take NULL, and searches then fail](nullable-shape-breaks-spatial-index.md) |
+| 2 | fixed | [The area of an ocean is that of the other side](ocean-area-is-negative.md) |
+| 2 | fixed | [Relating a tile to an ocean with islands takes minutes](ocean-relation-never-ends.md) |
+| 2 | fixed | [A publication at a follower never ends while its source is busy](publication-at-follower-starves.md) |
+| 2 | fixed | [After Dolt's pull, a unique index lacks its `NULL`s](pulled-unique-index-loses-nulls.md) |
+| 2 | fixed | [A unique index without its `NULL`s stops the table that refers to it](pulled-unique-index-stops-child-table.md) |
+| 2 | fixed | [Pushes starve a long UPDATE, and all behind it](pushes-starve-update.md) |
+| 2 | fixed | [A formula that Dolt stored with its table's name stops the table](qualified-formula-stops-table.md) |
+| 2 | fixed | [A table of Dolt's cannot be read after its rename](renamed-dolt-table-unreadable.md) |
+| 2 | fixed | [Keys are generated again after a rename is reset, reverted or pushed](reset-of-rename-repeats-keys.md) |
+| 2 | fixed | [The promotion of a relay that has just returned takes minutes](returned-relay-promotes-for-minutes.md) |
+| 2 | fixed | [A row subquery misses a date that its values find](row-subquery-misses-date.md) |
+| 2 | fixed | [A SET that turns autocommit off begins on an old view](set-begins-on-old-view.md) |
+| 2 | fixed | [A follower whose disk hangs keeps its turn](stuck-follower-keeps-turn.md) |
+| 2 | fixed | [An index on a tag is stored otherwise than Dolt stores it](tag-index-differs-from-dolts.md) |
+| 2 | fixed | [`undo --by` does not list a copy of a cleared cell beside a wider key](undo-by-misses-cleared-cell.md) |
+| 2 | fixed | [`undo --by` does not list a branch that took the edit into another column](undo-by-misses-copied-column.md) |
+| 2 | fixed | [`undo --by` does not list a branch that a first publication has made](undo-by-misses-first-publication.md) |
+| 2 | fixed | [An upgrade of primaries in containers never ends](upgrade-of-containers-never-ends.md) |
+| 2 | fixed | [The migration of an index on a tag keeps the keys of deleted rows](upgraded-tag-index-keeps-ghosts.md) |
+| 2 | fixed | [`UPPER` turns Georgian into letters that no collation knows](upper-changes-georgian.md) |
+| 2 | open | [`UPPER` in one statement misses what a table's formula made of Georgian](upper-misses-formula-across-subquery.md) |
+| 2 | fixed | [A view that wins a merge gets the loser's mode](winning-view-takes-losers-mode.md) |
+| 2 | fixed | [A write before GET_LOCK keeps the old position](write-before-lock-reads-stale.md) |
+| 3 | open | [`ALTER TABLE` computes a formula over values for which a write is refused](alter-takes-formula-that-writes-refuse.md) |
+| 3 | fixed | [A blank text stops the writes that compare its column with a number](blank-text-stops-writes.md) |
+| 3 | open | [Bytes in a document have the wrong tag](blob-in-document-has-wrong-tag.md) |
+| 3 | fixed | [A check passes a document that it refuses once stored](check-passes-row-that-then-breaks-it.md) |
+| 3 | fixed | [The boxes of two crossing streets do not overlap](crossing-boxes-do-not-overlap.md) |
+| 3 | fixed | [An empty table shows its neighbour's row length](empty-table-shows-neighbours-row-length.md) |
+| 3 | fixed | [One lost leaf makes every `gc --full` fail](erasure-stops-at-lost-leaf.md) |
+| 3 | fixed | [A stored formula on a cascading key's column breaks the dump](formula-on-cascading-key-breaks-dump.md) |
+| 3 | fixed | [A full primary refuses the writes of an idle follower](full-voter-refuses-followers-writes.md) |
+| 3 | fixed | [The guard of memory leaves a commit's outcome unknown](guard-leaves-commit-in-doubt.md) |
+| 3 | fixed | [Tests of the heap depend on the tests before them](heap-tests-depend-on-earlier-ones.md) |
+| 3 | fixed | [A hidden branch fails a limited user's commit](hidden-branch-fails-commit.md) |
+| 3 | fixed | [A follower whose disk hangs keeps a named lock](hung-follower-keeps-named-lock.md) |
+| 3 | fixed | [The status is healthy while no primary can write](hung-primary-has-no-problems.md) |
+| 3 | fixed | [A short statement at a voter whose disk hangs runs 64 times, and clashes](hung-voter-clashes-autocommit.md) |
+| 3 | fixed | [The status is healthy while the disk of a voter hangs](hung-voter-looks-healthy.md) |
+| 3 | fixed | [The turns of a voter whose disk hangs add up](hung-voters-turns-add-up.md) |
+| 3 | fixed | [A gateway that ignores ranges makes `restore` call a sound backup damaged](ignored-range-condemns-backup.md) |
+| 3 | fixed | [After a second import by GDAL, each change of a branch is refused](import-again-refuses-merges.md) |
+| 3 | fixed | [A killed lookup starts again in the planner](killed-lookup-starts-again.md) |
+| 3 | fixed | [A restore that is killed while it moves its files cannot go on](killed-restore-cannot-go-on.md) |
+| 3 | fixed | [A long write of wide rows is refused on an idle node](long-write-outgrows-memory.md) |
+| 3 | fixed | [A merge is quadratic in the number of columns](merge-is-quadratic-in-columns.md) |
+| 3 | fixed | [A merge computes a stored formula again in its own time zone](merge-recomputes-day-in-its-own-zone.md) |
+| 3 | fixed | [A merge takes VARCHAR(100) for wider than TINYTEXT](merge-takes-narrower-text.md) |
+| 3 | fixed | [A merge joins attributes that CREATE TABLE refuses together](merged-column-cannot-be-declared.md) |
+| 3 | fixed | [The dump of a merged column does not load](merged-column-does-not-load.md) |
+| 3 | fixed | [Equal new rows merge with one UUID](merged-twins-share-uuid.md) |
+| 3 | fixed | [A mirror that polls keeps a quiet cluster's deleted packs](mirror-keeps-erasure-from-ending.md) |
+| 3 | fixed | [A mirror whose user has one connection locks itself out](mirror-locks-itself-out.md) |
+| 3 | fixed | [A monitor takes a named lock at the first primary](monitor-takes-named-lock.md) |
+| 3 | fixed | [A lookup of the nearest shapes cannot be killed](nearest-lookup-cannot-be-killed.md) |
+| 3 | fixed | [A lookup of the nearest shapes outlasts its user's timeout](nearest-lookup-outlasts-timeout.md) |
+| 3 | fixed | [A change of the default branch fails the writers of the old one](new-default-fails-writers.md) |
+| 3 | fixed | [A formula that overflows on a merged row makes the preview fail](overflowing-formula-fails-preview.md) |
+| 3 | fixed | [A delete passes over an edit that a publication has folded into a new column](publication-hides-edit-from-delete.md) |
+| 3 | fixed | [A relay never hears a voter again that was taken out of its `upstreams`](relay-goes-deaf-to-unlisted-voters.md) |
+| 3 | fixed | [A rename merges away from a trigger](rename-merges-away-from-trigger.md) |
+| 3 | fixed | [A renamed table generates a key that it has on another branch](renamed-table-generates-taken-key.md) |
+| 3 | open | [`COUNT(1)` cannot be selected twice](repeated-count-is-refused.md) |
+| 3 | fixed | [An interrupted restore needs more room than a fresh one](resumed-restore-needs-more-room.md) |
+| 3 | fixed | [A restore by root that was killed and run again leaves the data to root](resumed-restore-stays-roots.md) |
+| 3 | fixed | [Any second index is called a duplicate](second-index-is-called-duplicate.md) |
+| 3 | fixed | [A seed fails once its path has about a million objects](seed-fails-among-a-million-objects.md) |
+| 3 | fixed | [A `SET` takes an empty member that it lacks](set-takes-empty-member.md) |
+| 3 | fixed | [A follower's commit waits for its stalled relay, and holds the turn](stalled-relay-keeps-turn.md) |
+| 3 | fixed | [A stopping node says that it has too many connections](stopping-node-says-too-many-connections.md) |
+| 3 | fixed | [Two branches generate one key after one has exchanged the names of two tables](swapped-tables-repeat-keys.md) |
+| 3 | open | [`information_schema` gives a `TEXT` a quarter of its length](text-length-is-a-quarter.md) |
+| 3 | fixed | [`ST_Transform` refuses a place beside the pole](transform-refuses-polar-station.md) |
+| 3 | fixed | [`undo` misses a time that an archive has, just after it has pruned](undo-misses-pruning-archive.md) |
+| 3 | fixed | [A row whose virtual column warns can be neither mended nor deleted](upgraded-row-cannot-be-deleted.md) |
+| 3 | fixed | [`verify` reports lost data for much damaged garbage](verify-calls-much-garbage-lost.md) |
+| 3 | fixed | [`verify --data` fails on a read-only mount](verify-needs-to-write-backup.md) |
+| 3 | fixed | [A watched ref that is again as it was does not clash](watch-misses-branch-that-came-and-went.md) |
