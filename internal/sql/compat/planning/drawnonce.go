@@ -116,11 +116,8 @@ func (d drawer) replacer(ctx *sql.Context) (r plantree.Replacer) {
 				return nil, nil
 			}
 			first, operand := drawOperand(n.Val)
-			e = expression.NewCase(
-				nil,
-				[]expression.CaseBranch{first},
-				expression.NewBetween(operand, n.Lower, n.Upper),
-			)
+			lies := expression.NewCase(nil, []expression.CaseBranch{first}, expression.NewBetween(operand, n.Lower, n.Upper))
+			e = expression.NewEquals(lies, expression.NewLiteral(int64(1), types.Int64)) // for the type of a condition
 		default:
 			return nil, nil
 		}
