@@ -24,7 +24,7 @@ import (
 type lookups struct {
 	s       *Session
 	scanner fastpath.Scanner
-	// context serves them all. Its query and time are those of the first, and none of them uses either.
+	// context serves them all. It has no query, and the time of the first: none of them uses either.
 	context *sql.Context
 	// base is what it was made from. Both are nil after a lookup that was overseen.
 	base  *lookupContext
@@ -71,7 +71,7 @@ func (s *Session) Lookup(
 func (l *lookups) begin(ctx context.Context, send func(*sqltypes.Result) error) {
 	if l.base == nil || l.base.parent != ctx {
 		l.base = &lookupContext{parent: ctx, s: l.s}
-		l.context = l.s.Context(l.base)
+		l.context = l.s.Context(l.base).WithQuery("")
 		l.s.activity.lookup.Store(l.base)
 	}
 	l.base.begin(l.s.terms())
@@ -79,7 +79,7 @@ func (l *lookups) begin(ctx context.Context, send func(*sqltypes.Result) error) 
 }
 
 func (l *lookups) end() {
-	if l.send = nil; !l.base.end() {
+	if l.send, l.s.current.params = nil, nil; !l.base.end() {
 		l.base, l.context = nil, nil
 		l.s.activity.lookup.Store(nil)
 	}

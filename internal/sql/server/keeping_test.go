@@ -91,3 +91,17 @@ func TestAnIdleConnectionKeepsNothingOfItsLastStatement(t *testing.T) {
 	}
 	require.Less(t, memorytest.Live(t)-before, int64(connections*size*3/4))
 }
+
+func TestAnIdleConnectionKeepsNothingOfItsLastLookup(t *testing.T) {
+	if memorytest.RanElsewhere(t) {
+		return
+	}
+	const connections, size = 16, 2 << 20
+	server := serveAt(t, Options{Node: nodeWithRoads(t, 10)})
+	before := memorytest.Live(t)
+	for range connections {
+		server.connect("db").expect("SELECT id FROM roads WHERE id = 1 AND tags->>'$.name' = ?", "", strings.Repeat("x", size))
+	}
+	require.EqualValues(t, connections, server.Stats().Direct)
+	require.Less(t, memorytest.Live(t)-before, int64(connections*size/2))
+}
