@@ -13,6 +13,7 @@ by guessing when it might last: if the node reads through, if the session demand
 - Another session reads the process list, or sends `KILL`.
 
 So no code of a lookup decides whether it is long, and a new wait or loop is covered as it is for the planner. Its timers begin with the oversight, so a timeout may come 0.2 ms and one step late.
+If the lookup is then declined, the planner gets only the rest of its user's timeout.
 
 | Not built | Why |
 |---|---|

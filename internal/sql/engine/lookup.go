@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -29,6 +30,8 @@ type lookups struct {
 	// base is what it was made from. Both are nil after a lookup that was overseen.
 	base  *lookupContext
 	asker turns.Asker
+	// wasted is how long one was overseen before it was declined. The planner has that much less of the user's timeout, until Rest.
+	wasted time.Duration
 	// send takes the batches of the one that runs.
 	send func(*sqltypes.Result) error
 }
@@ -53,7 +56,7 @@ func (s *Session) Lookup(
 		return nil, "", err
 	}
 	s.lookups.begin(ctx, send)
-	defer s.lookups.end()
+	defer func() { s.lookups.end(err) }()
 	s.current.params = params
 	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
 		err = fastpath.ErrDeclined
@@ -78,8 +81,11 @@ func (l *lookups) begin(ctx context.Context, send func(*sqltypes.Result) error) 
 	l.send = send
 }
 
-func (l *lookups) end() {
+func (l *lookups) end(err error) {
 	if l.send, l.s.current.params = nil, nil; !l.base.end() {
+		if errors.Is(err, fastpath.ErrDeclined) {
+			l.wasted = time.Since(l.base.since)
+		}
 		l.base, l.context = nil, nil
 		l.s.activity.lookup.Store(nil)
 	}
@@ -112,6 +118,7 @@ func (s *Session) Rest() {
 	} else if s.tx != nil {
 		s.keepTransaction()
 	}
+	s.lookups.wasted = 0
 	s.current = statementState{rights: s.current.rights, outputs: s.current.outputs}
 }
 

@@ -26,10 +26,13 @@ type terms struct {
 
 // terms are those of the statement that has entered.
 func (s *Session) terms() terms {
-	ast := s.Statement()
+	ast, timeout := s.Statement(), s.current.rights.Limits.Timeout
+	if timeout > 0 {
+		timeout = max(timeout-s.lookups.wasted, time.Nanosecond)
+	}
 	return terms{
 		text: s.current.text, database: s.GetCurrentDatabase(), deadline: s.tx.deadline,
-		executionTime: s.settings.guards.timeLimit(ast), userTimeout: s.current.rights.Limits.Timeout,
+		executionTime: s.settings.guards.timeLimit(ast), userTimeout: timeout,
 		isQuery: ast == nil || s.current.meant.IsQuery(),
 	}
 }
@@ -90,7 +93,9 @@ type lookupContext struct {
 	mu        sync.Mutex
 	isRunning bool
 	terms     terms
-	unwatch   func()
+	// These are set with overseen.
+	since   time.Time
+	unwatch func()
 }
 
 func (c *lookupContext) begin(t terms) {
@@ -121,6 +126,7 @@ func (c *lookupContext) oversee() context.Context {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.isRunning && c.overseen.Load() == nil {
+			c.since = time.Now()
 			o := c.s.oversee(c.parent, c.terms)
 			if c.unwatch = func() {}; c.s.client.Watch != nil {
 				c.unwatch = c.s.client.Watch(o.kill)

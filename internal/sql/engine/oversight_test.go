@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+	"github.com/relaychain/relaychain/internal/sql/fastpath"
+)
+
+// tardyNode takes a while to open a view.
+type tardyNode struct {
+	repo.Node
+	delay time.Duration
+}
+
+func (n tardyNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if !parallel.Sleep(ctx, n.delay) {
+		return nil, ctx.Err()
+	}
+	return n.Node.Read(ctx, need)
+}
+
+func TestALookupAndThePlannerThatTakesItOverShareOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := New(Config{
+			Node: tardyNode{repotest.New(serial.Format{}), 6 * time.Second}, MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour,
+			Logger: slog.Default(),
+		})
+		rights := access.Holding("root", access.Admin)
+		s := e.NewSession(Client{User: "root", Rights: func() *access.Rights { return rights }})
+		defer s.Close()
+		plan := func(query string) error {
+			defer s.Rest()
+			statement, _, err := s.Parse(query, false)
+			require.NoError(t, err)
+			_, err = s.Run(t.Context(), statement, nil, nil)
+			return err
+		}
+		require.NoError(t, plan("CREATE DATABASE db"))
+		require.NoError(t, plan("CREATE TABLE db.keyless (id INT)"))
+		rights.Limits.Timeout = 10 * time.Second
+
+		began := time.Now()
+		_, _, err := s.Lookup(t.Context(), "SELECT id FROM db.keyless", false, nil, nil)
+		require.ErrorIs(t, err, fastpath.ErrDeclined)
+		require.ErrorIs(t, plan("SELECT SLEEP(9)"), errUserTimeout)
+		require.Equal(t, rights.Limits.Timeout, time.Since(began))
+		require.NoError(t, plan("SELECT SLEEP(9)"), "the next statement has all of it")
+		time.Sleep(time.Second) // for the guard of memory to find nothing running
+	})
+}
