@@ -17,7 +17,7 @@ The one detector timed only the Raft log's write, in the core, and only turns as
 | An unsynced byte each second | Chosen, beside the wrapper. It blocks wherever a temporary file or the cache would, and finds a frozen disk before the first write does. It does not find a dead device behind an idle node |
 
 One threshold did not do. Others must not wait for a turn for more than about 2 s, but a busy disk takes that long now and then, and must not move the lead or leave the balancer for it.
-A disk that is [only slow](bugs/stuck-disk-keeps-turn.md) still gets twice its slowest call. That is now forgotten after a minute; before, one freeze cost every later one 10 s.
+A disk that is [only slow](bugs/stuck-disk-keeps-turn.md) still gets twice its slowest call. That is now forgotten after a minute or two; before, one freeze cost every later one 10 s.
 
 The watch's word does not bar a voter from an election. One long sync of a merge could be true of all voters at once, while their logs still take votes.
 

@@ -27,4 +27,4 @@ The outside check's script found it, at f35fca78. A voter now also gives its tur
 The limit is now twice the slowest write that the voter has finished since its start, from 2 to 10 s (`TestAVoterWhoseDiskIsOnlySlowKeepsItsTurnUntilThatHangs`). The statement takes 6 s again, and behind a frozen disk the write waits 3.0 s.
 A disk that freezes after it has once been slow holds the branch for up to 10 s, and syncs that all take longer than that can still starve a statement of that length.
 
-The limit now goes by [all of the node's writes](../a-disk-that-hangs.md), and a slow one is forgotten after a minute.
+The limit now goes by [all of the node's writes](../a-disk-that-hangs.md), and a slow one is forgotten after a minute or two.

@@ -14,7 +14,7 @@ const (
 	HangsAfter = 5 * time.Second
 	// mostPatience is what even the slowest disk gets.
 	mostPatience = 10 * time.Second
-	// slownessLasts is how long one slow call makes the disk count as slow.
+	// slownessLasts is how long, at least, one slow call makes the disk count as slow. At most it is twice that.
 	slownessLasts = time.Minute
 )
 
@@ -26,9 +26,14 @@ type Watch struct {
 	mu sync.Mutex
 	// began has the starts of the calls that are under way, and zero in the places that are free.
 	began []time.Time
-	// slowest is what the slowest call took that has lately ended, at slowestAt.
-	slowest   time.Duration
-	slowestAt time.Time
+	// periods has the present one first.
+	periods [2]period
+}
+
+// period has what the slowest call took that ended within slownessLasts of a time.
+type period struct {
+	began   time.Time
+	slowest time.Duration
 }
 
 // Call makes a call that writes to the disk.
@@ -53,18 +58,23 @@ func (w *Watch) begin() (place int) {
 func (w *Watch) end(place int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if took := time.Since(w.began[place]); took > stuckAfter/2 && took >= w.slowness() {
-		w.slowest, w.slowestAt = took, time.Now()
+	if took := time.Since(w.began[place]); took > stuckAfter/2 {
+		if time.Since(w.periods[0].began) > slownessLasts {
+			w.periods = [2]period{{began: time.Now()}, w.periods[0]}
+		}
+		w.periods[0].slowest = max(w.periods[0].slowest, took)
 	}
 	w.began[place] = time.Time{}
 }
 
 // slowness is called under mu.
-func (w *Watch) slowness() time.Duration {
-	if time.Since(w.slowestAt) > slownessLasts {
-		return 0
+func (w *Watch) slowness() (slowest time.Duration) {
+	for _, p := range w.periods {
+		if time.Since(p.began) < 2*slownessLasts {
+			slowest = max(slowest, p.slowest)
+		}
 	}
-	return w.slowest
+	return slowest
 }
 
 // Longest is the age of the oldest call that is under way.

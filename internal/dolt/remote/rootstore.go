@@ -39,7 +39,7 @@ func (c connection) pinKey() string {
 
 // Get implements chunk.Getter.
 func (s *rootStore) Get(_ context.Context, addr chunk.Addr) (data []byte, err error) {
-	err = s.with((*bolt.DB).View, func(chunks, _ *bolt.Bucket) error {
+	err = s.view(func(chunks, _ *bolt.Bucket) error {
 		data = bytes.Clone(chunks.Get(addr[:]))
 		if data == nil {
 			return chunk.Missing(addr)
@@ -83,10 +83,11 @@ func (b *batch) save(made ...pin) error {
 	if len(b.chunks)+len(made) == 0 {
 		return nil
 	}
-	defer clear(b.chunks)
-	return b.rootStore.with((*bolt.DB).Update, func(chunks, pins *bolt.Bucket) (err error) {
-		for _, addr := range sortAddrs(slices.Collect(maps.Keys(b.chunks))) {
-			if data := b.chunks[addr]; !bytes.Equal(chunks.Get(addr[:]), data) {
+	unsaved := b.chunks
+	b.chunks = make(map[chunk.Addr][]byte)
+	return b.rootStore.update(func(chunks, pins *bolt.Bucket) (err error) {
+		for _, addr := range sortAddrs(slices.Collect(maps.Keys(unsaved))) {
+			if data := unsaved[addr]; !bytes.Equal(chunks.Get(addr[:]), data) {
 				err = cmp.Or(err, chunks.Put(addr[:], data))
 			}
 		}
@@ -104,7 +105,7 @@ func sortAddrs(addrs []chunk.Addr) []chunk.Addr {
 
 // pinOf returns the root that a connection has pinned, or zero.
 func (s *rootStore) pinOf(c connection) (root chunk.Addr, err error) {
-	err = s.with((*bolt.DB).View, func(_, pins *bolt.Bucket) error {
+	err = s.view(func(_, pins *bolt.Bucket) error {
 		copy(root[:], pins.Get([]byte(c.pinKey())))
 		return nil
 	})
@@ -115,7 +116,7 @@ func (s *rootStore) pinOf(c connection) (root chunk.Addr, err error) {
 // Nothing may be saved meanwhile.
 func (s *rootStore) sweep(ctx context.Context, roots []chunk.Addr) error {
 	var garbage []chunk.Addr
-	err := s.with((*bolt.DB).Update, func(chunks, pins *bolt.Bucket) error {
+	err := s.update(func(chunks, pins *bolt.Bucket) error {
 		pinned, err := trimPins(pins)
 		if err != nil {
 			return err
@@ -128,11 +129,14 @@ func (s *rootStore) sweep(ctx context.Context, roots []chunk.Addr) error {
 			return nil
 		})
 	})
+	if err != nil {
+		return err
+	}
 	for part := range slices.Chunk(garbage, rootStoreBatch) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			break
 		}
-		err = s.with((*bolt.DB).Update, func(chunks, _ *bolt.Bucket) (err error) {
+		err = s.update(func(chunks, _ *bolt.Bucket) (err error) {
 			for _, addr := range part {
 				err = cmp.Or(err, chunks.Delete(addr[:]))
 			}

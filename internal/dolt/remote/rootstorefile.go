@@ -14,6 +14,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // The root store's file has two buckets. Chunks maps an address to its bytes. Pins maps
@@ -34,11 +36,33 @@ type rootStore struct {
 	// discards counts how often that has happened.
 	discards atomic.Uint64
 
+	// watch sees the writes, of which opening the file is one.
+	watch  disk.Watch
+	isOpen atomic.Bool
+
 	mu sync.Mutex
 	db *bolt.DB
 }
 
 func newRootStore(dir string) *rootStore { return &rootStore{path: filepath.Join(dir, rootStoreName)} }
+
+// update fails with disk.ErrHung rather than wait for ever. work may then still run.
+func (s *rootStore) update(work func(chunks, pins *bolt.Bucket) error) error {
+	return s.write(func() error { return s.with((*bolt.DB).Update, work) })
+}
+
+func (s *rootStore) view(work func(chunks, pins *bolt.Bucket) error) error {
+	if !s.isOpen.Load() {
+		if err := s.write(func() error { _, err := s.open(); return err }); err != nil {
+			return err
+		}
+	}
+	return s.with((*bolt.DB).View, work)
+}
+
+func (s *rootStore) write(call func() error) error {
+	return s.watch.Await(func() error { return s.watch.Call(call) })
+}
 
 // with runs a transaction: begin is (*bolt.DB).View or (*bolt.DB).Update.
 func (s *rootStore) with(
@@ -92,6 +116,7 @@ func (s *rootStore) open() (*bolt.DB, error) {
 	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s, which is now discarded: %w", s.path, err), s.discard())
 	}
+	s.isOpen.Store(true)
 	return s.db, nil
 }
 
@@ -122,6 +147,7 @@ func (s *rootStore) discard() error {
 		go func() { _ = db.Close() }()
 	}
 	s.db = nil
+	s.isOpen.Store(false)
 	s.discards.Add(1)
 	return os.Remove(s.path)
 }
@@ -130,6 +156,7 @@ func (s *rootStore) discard() error {
 func (s *rootStore) close() error {
 	db := s.db
 	s.db = nil
+	s.isOpen.Store(false)
 	if db == nil {
 		return nil
 	}

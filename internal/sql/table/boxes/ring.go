@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/disk"
@@ -13,6 +14,9 @@ import (
 // ring is a file in which new bytes take the place of the oldest. It has no name, so no later process reads it, and it is
 // never synced. A position counts all bytes that came before. It is safe for concurrent use.
 type ring struct {
+	// overdue counts the writes that their callers have given up, and that have not ended.
+	overdue atomic.Int32
+
 	dir string
 
 	mu sync.Mutex
@@ -24,8 +28,30 @@ type ring struct {
 	taken atomic.Int64
 }
 
-// write returns the position of data, or -1.
+// writePatience is short, since a search can do without the file.
+const writePatience = time.Second
+
+// write returns the position of data, or -1. It keeps data.
 func (r *ring) write(data []byte) int64 {
+	if r.overdue.Load() > 0 {
+		return -1
+	}
+	written := make(chan int64, 1)
+	go func() { written <- r.writeInTurn(data) }()
+	select {
+	case position := <-written:
+		return position
+	case <-time.After(writePatience):
+		r.overdue.Add(1)
+		go func() {
+			<-written
+			r.overdue.Add(-1)
+		}()
+		return -1
+	}
+}
+
+func (r *ring) writeInTurn(data []byte) int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	length := int64(len(data))
