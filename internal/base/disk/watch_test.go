@@ -29,8 +29,8 @@ func TestAWatchTellsAHungDiskFromASlowOne(t *testing.T) {
 		require.Equal(t, [3]bool{true, true, true}, during(11*time.Second))
 		time.Sleep(2 * time.Minute)
 		require.Equal(t, [3]bool{true, true}, during(6*time.Second))
-		for i := range time.Duration(100) {
-			require.Equal(t, [3]bool{}, during(6*time.Second-(i+1)*time.Millisecond), "it has always been so slow")
+		for took := 6 * time.Second; took > 5900*time.Millisecond; took -= time.Millisecond {
+			require.Equal(t, [3]bool{}, during(took-time.Millisecond), "it has always been so slow")
 		}
 	})
 }
