@@ -309,7 +309,7 @@ func (l *leadership) keepFloor(ctx context.Context) {
 				if !l.seat.hasHeard() { // a joined replica that is silent may be the one that has more
 					progress.Departures = nil
 				}
-				last, t.hasNewRelay = t.now, false
+				progress.Term, last, t.hasNewRelay = t.Term, t.now, false
 			}
 		})
 		if len(progress.Departures) > 0 { // the next leader must know of them once they are out of the roster

@@ -89,3 +89,24 @@ func TestHistoryShortensForAsLongAsADiskIsTight(t *testing.T) {
 		require.Equal(t, want, now)
 	}
 }
+
+func TestAFormerLeadersProgressDoesNotCount(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, func(*Options) {})
+		n := r.nodes[0]
+		n.create("main", small)
+		former := n.seat.standing().Term
+		n.stop()
+		n.start()
+		n.create("other", small)
+		count := func(term uint64) error {
+			progress := roster.Progress{Limits: roster.Limits{MinHistory: 7 * day}, Elapsed: day, Term: term}
+			return n.seat.order(t.Context(), command.Order{Progress: &progress}).Err
+		}
+		require.ErrorContains(t, count(former), "the leader has changed")
+		require.Less(t, n.seat.roster().Uptime, day)
+		require.NoError(t, count(n.seat.standing().Term))
+		require.GreaterOrEqual(t, n.seat.roster().Uptime, day)
+	})
+}

@@ -246,12 +246,14 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	return err
 }
 
+var errLeaderChanged = fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
+
 func (s *step) checkFences(w *command.Write, hasTokens bool) error {
 	if hasTokens {
 		return s.Fences.check(w.Fencing, s.checkpoint.Voters)
 	}
 	if w.Term != 0 && w.Term != s.checkpoint.Applied.Term {
-		return fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
+		return errLeaderChanged
 	}
 	return nil
 }
@@ -342,6 +344,8 @@ func (m *Machine) planOrder(s *step, data []byte) error {
 			start, err := s.Roster.Join(join.Join, join.AtLeast)
 			s.outcome.Joins = append(s.outcome.Joins, Joined{start, err})
 		}
+	case o.Progress != nil && o.Progress.Term != 0 && o.Progress.Term != s.checkpoint.Applied.Term:
+		s.outcome.Err = errLeaderChanged
 	case o.Progress != nil:
 		s.Roster = s.Roster.Clone()
 		// The leader may have heard a follower that has since become a voter.

@@ -33,6 +33,8 @@ func (l Limits) Interval() time.Duration {
 type Progress struct {
 	Limits
 	Elapsed time.Duration
+	// Term is the only one in which it counts, since a later leader counts the same time. Earlier releases left it zero.
+	Term uint64 `cbor:",omitempty"`
 	// Advances are the members whose reports differ from the roster.
 	Advances []Advance
 	// Departures are the transient members that have gone. One that has started again since then stays.

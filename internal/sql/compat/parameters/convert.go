@@ -1,7 +1,6 @@
 package parameters
 
 import (
-	"cmp"
 	"maps"
 	"strconv"
 	"strings"
@@ -107,7 +106,9 @@ func (p Place) number(text string, isBytes bool) sqlparser.Expr {
 	case !isWhole && (p.IsCompared || isBytes):
 		return nil
 	case !isWhole: // the cast gives the warning, which fails a strict write
-		text = cmp.Or(text, " ") // unlike an empty literal, an empty parameter is warned of
+		if strings.TrimSpace(text) == "" { // unlike a blank literal, a blank parameter is warned of
+			text = "(blank)"
+		}
 		if value := TypedOf(exact(number)); value != nil && !approximate {
 			return castText(text, value.Type)
 		}
