@@ -170,7 +170,7 @@ func TestNoProcedureCommitsPastAChangeOfALockedTable(t *testing.T) {
 		"dolt_branch('-f', 'side')", "dolt_tag('v1')", "`db/side`.dolt_reset('--hard', 'HEAD~1')",
 	} {
 		for _, autocommit := range []string{"0", "1"} {
-			for table, want := range map[string]string{"t": "^error 1213", "u": "^[^e]|^e[^r]"} {
+			for table, want := range map[string]string{"t": "^error 1213", "u": `^\w+(,|$)`} {
 				node := newNode(t)
 				c, rival := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
 				c.must("CREATE TABLE u LIKE t", "CALL dolt_branch('side')", "INSERT INTO `db/side`.t VALUES (3, 30)",
