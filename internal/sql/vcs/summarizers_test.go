@@ -99,6 +99,7 @@ func TestASummarizerSleepsUntilItsOwnBranchMoves(t *testing.T) {
 			r.KeepUp(tx)
 		}
 		time.Sleep(longTransaction)
+		synctest.Wait() // one that joined late would summarize more
 		commitTo := func(branch string, times int) {
 			for range times {
 				r.commitEmpty(branch)
@@ -171,6 +172,7 @@ func TestSummariesGoOnAfterAPromotion(t *testing.T) {
 		require.NoError(t, err)
 		r.KeepUp(tx)
 		time.Sleep(longTransaction)
+		synctest.Wait()
 		require.NoError(t, node.Promote())
 		for range 3 << windowBits {
 			r.must(func(ctx *sql.Context, tx *Tx) error {
