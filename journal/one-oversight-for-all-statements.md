@@ -38,4 +38,7 @@ The second also copies the fields that it holds, and takes a step each 64 rows. 
 | A join | 33.7, 49.5, 60.5 | 33.6, 45.0, 60.0 |
 | A window | 45.4, 59.5, 78.6 | 42.8, 59.5, 82.4 |
 
+On a real replica (`bench --scenario reads`), oversight and the copying were about 1% of a CPU profile. Three alternating runs of 3 s gave 24,300, 27,600 and 19,800 lookups by key a second for each core before,
+and 24,200, 23,700 and 22,700 after. For ranges they gave 14,900, 14,700 and 12,600, against 14,800, 9,600 and 12,600. The machine was too busy for those to show a few percent.
+
 On a busy node a lookup that works for over about 0.7 ms now waits for turns, as a planned query does. Before, it did so after 4,096 rows. Nothing here was run on 32 cores.
