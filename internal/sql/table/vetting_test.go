@@ -257,7 +257,7 @@ func TestAUniqueIndexWithoutItsNullsIsTakenAndMadeAgain(t *testing.T) {
 		f := tabletest.New(t)
 		whole := f.Commit(chunk.Addr{}, "CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9), n INT, UNIQUE (code)) COLLATE "+collation,
 			"INSERT INTO t VALUES (1, 'a', 0), (2, NULL, 0), (3, NULL, 0), (4, 'b', 0)")
-		pulled := withEntries(f, whole, 1, func(entries []tree.Entry) []tree.Entry { return entries[2:] })
+		pulled := unsealed(f, withEntries(f, whole, 1, func(entries []tree.Entry) []tree.Entry { return entries[2:] }))
 		require.NoError(t, vet(f, pulled, whole))
 		for query, want := range map[string]string{
 			"SELECT COUNT(*) FROM t WHERE code IS NULL": "2", "SELECT id FROM t ORDER BY code, id LIMIT 1": "2",
