@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -58,4 +59,16 @@ func TestALookupAndThePlannerThatTakesItOverShareOneTimeout(t *testing.T) {
 		require.NoError(t, plan("SELECT SLEEP(9)"), "the next statement has all of it")
 		time.Sleep(time.Second) // for the guard of memory to find nothing running
 	})
+}
+
+func TestALookupHasAShareOfMemoryWhileItIsOverseen(t *testing.T) {
+	s, batches := sessionWithPlaces(t), 0
+	_, _, err := s.Lookup(t.Context(), "SELECT name FROM places WHERE id < 2000", false, nil, func(*sqltypes.Result) error {
+		batches++
+		require.NotNil(t, s.Share())
+		return nil
+	})
+	require.NoError(t, err)
+	require.NotZero(t, batches)
+	require.Nil(t, s.Share())
 }

@@ -60,7 +60,7 @@ func (q commonQuery) texts() (texts []string) {
 	return texts
 }
 
-func sessionWithPlaces(b *testing.B) *Session {
+func sessionWithPlaces(b testing.TB) *Session {
 	const rows = 200_000
 	e := New(Config{
 		Node: repotest.New(serial.Format{}), MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour,
@@ -83,7 +83,7 @@ func sessionWithPlaces(b *testing.B) *Session {
 	return s
 }
 
-func runPlanned(b *testing.B, s *Session, query string) {
+func runPlanned(b testing.TB, s *Session, query string) {
 	statement, _, err := s.Parse(query, false)
 	if err == nil {
 		_, err = s.Run(b.Context(), statement, nil, nil)

@@ -26,8 +26,15 @@ var _ limits.Session = (*Session)(nil)
 // MaxValue implements limits.Session.
 func (s *Session) MaxValue() int64 { return s.engine.config.MaxValueBytes }
 
-// Share implements limits.Session.
-func (s *Session) Share() *limits.Share { return s.current.share }
+// Share implements limits.Session. A lookup has one once it is overseen, as it is after reading a large value.
+func (s *Session) Share() *limits.Share {
+	if lookup := s.activity.lookup.Load(); s.current.share == nil && lookup != nil {
+		if o := lookup.overseen.Load(); o != nil {
+			return o.share
+		}
+	}
+	return s.current.share
+}
 
 // Text implements limits.Session.
 func (s *Session) Text() string { return s.current.meant.Text }

@@ -182,6 +182,8 @@ func (r *run) evaluate(call sql.Expression, c column, field []byte) (_ any, err 
 		r.argument[0] = r.plain.Shape()
 	} else if r.argument[0], err = r.inputs[c.source].reader.Decode(r.ctx, c.position, field); err != nil {
 		return nil, err
+	} else if err := turns.Step(r.ctx); err != nil { // the time that a large shape took to read brings the lookup under oversight
+		return nil, err
 	}
 	return call.Eval(r.ctx, r.argument[:])
 }
