@@ -902,3 +902,25 @@ Model-run readings, each apart from the author of the change, judged these. "Dem
 | `TestHugePagesTakeNoMemoryAndEndNearTheLimit` | Its child runs with `GODEBUG=gctrace=1`, from a shared helper | Stricter: the assertions are the same, and collections end slowly, which shows the race that failed it |
 | `TestAVoterThatCannotWriteGivesBackWhatTheLeaderKeepsForIt` | It shares its body with the test of a hanging disk | As strict: the same fault, steps and assertion. Its reader then moved the setup into `lend`, word for word, which the author of the first change then read |
 | `TestTheBenchmarksExamplesParse` | It reads `docs/benchmark.md` and `journal/the-benchmark-in-full.md` | As strict: all three examples of `docs/performance.md` moved there, and none is left behind |
+
+## Since 790b9cba
+
+A model-run reading by someone other than the author of each change checked these, and every other test that lost or changed a line.
+A merge [no longer guesses](merges-cross-known-steps.md), so a test that demanded a guess may demand the refusal, and the same rows with `--column`.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| Merges in `compat`; `foldeddoubts`, `oldrebuilds` and `mergehistory` in `server`; `cells.txt`, `mergeidentity.txt`, `publishing.txt`, `revivals.txt` | They demand the refusal, and the rows with the flag | Demanded, and as strict, but for the rows below. Three expected failures are assertions |
+| `TestEditsMergeAcrossRandomMigrationsThatKeepAllValues` | It answers a clash with flags, for copied columns only | Demanded. The seeds and the model's rows are the same |
+| `TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert`, `TestAStatedPairingOutranksTheGuess` | A case of each is refused | **Weaker at first:** they had lost their rows. They demand them with the flag |
+| `TestAColumnThatWasCopiedAsideAndCopiedAgainClashes` | Its new row had `NULL` for a value | **Weaker at first.** It has the old row too, and demands its values with the flags |
+| `mergeidentity.txt`, "another type"; `TestAColumnThatARenamedRevertOfARebuildRestoresLosesNoValue` | Another clash comes first | **Weaker at first:** one no longer reached the clash of types, and one took any refusal. The first reaches it with the flag, and the second names its column |
+| `TestNoValueIsLostToABackfillOfAnOlderColumnInAnyHistory` | Two cases were removed: a new row with `NULL` in the dropped column, and a dropped formula | **A weaker rule,** since the search for backfills is gone: they clashed, and now merge without the other side's `UPDATE`. `TestARowWithNoWrittenValueInADroppedColumnMergesAsItWasWritten` has them again, with every cell |
+| `TestAnUnmarkedRevertIsDoubtedOnlyIfItMayBeDolts`, `TestARevertOfAnEarlierReleasesRevertOfAReloadLosesNoValue` | History decides, not a message, so a case of each merges that clashed | Sound. Both demand the rows; the first did not at first |
+| `merges.txt`, and three other clashes | Other words; one names the row that was copied | As strict |
+| `TestATransactionOutlastsACollectedCommit` | Its first case demands error 1213, not a commit | The test was wrong. At 790b9cba it also passes if the collected commit changed the transaction's own row, against [a promise](../docs/promises.md). Its other two cases now add little |
+| `TestAnOnlyVoterKeepsItsDamagedDataThoughItHasALearner` | It demands that the learner joins and has all rows, not an exit. Its second half is a test of its own | Demanded. Both still demand that nothing is set aside |
+| The tests that lower the memory limit, in `server` and `uplink` | Each runs in a process of its own, and measures after two collections | As strict: the same amounts and assertions. A child that fails or skips fails its test |
+| Three tests of huge pages and of the heap's runway | Deleted | [Their code is gone](bugs/mapped-heap-meets-data-limit.md) |
+| The simulator's real voters | A hung disk is one more fault | No assertion changed, but a seed draws other faults than before |
+| `rivals`, `turn`, `traces`, `lookalikes`, `usage` and `room/watch`; the rigs of `primary` and `uplink` | They follow new names, signatures and fields | As strict: only the setup changed |

@@ -81,10 +81,13 @@ func TestAColumnThatWasCopiedAsideAndCopiedAgainClashes(t *testing.T) {
 	for _, again := range [][]string{
 		slices.Concat(copiedAside("b"), copiedAside("a")), rebuilt("a"), steps("ALTER TABLE t RENAME COLUMN e TO old"),
 	} {
-		forked{
-			one:   slices.Concat(steps("ALTER TABLE t ADD e INT"), copiedAside("a"), again, steps("ALTER TABLE t RENAME COLUMN a TO c")),
-			other: steps("INSERT INTO t VALUES (3, 50, NULL)"), clash: "'--column=t.a=c'",
-		}.check(t, server, pairs...)
+		one := slices.Concat(steps("ALTER TABLE t ADD e INT"), copiedAside("a"), again, steps("ALTER TABLE t RENAME COLUMN a TO c"))
+		forked{one: one, other: steps("INSERT INTO t VALUES (3, 50, NULL)"), clash: "'--column=t.a=c'"}.check(t, server, pairs...)
+		conn := migratedAndEdited(t, server, pairs, one, newPair)
+		assert.Regexp(t, `merge refused.*'--column=t\.(a=c|b=b)'`, conn.Ask("CALL dolt_merge('edit')"), again)
+		assert.Contains(t, conn.Ask("CALL dolt_merge('edit', '--column=t.b=b')"), "'--column=t.a=c'", again)
+		conn.Must(t, "CALL dolt_merge('edit', '--column=t.a=c', '--column=t.b=b')")
+		assert.Equal(t, "50,60", conn.Ask("SELECT c, b FROM t WHERE id = 3"), again)
 	}
 }
 

@@ -115,6 +115,7 @@ func TestAStatedPairingOutranksTheGuess(t *testing.T) {
 	}{
 		{bMovedToC, "'--column=t.b='", "3,50,NULL"},
 		{bMovedToC, "'--theirs'", "'--column=t.b=c'"},
+		{bMovedToC, "'--theirs', '--column=t.b='", "3,50,NULL"},
 		{bMovedToC[2:], "'--theirs'", "3,50"},
 		{again, "'--column=t.b=b'", "3,50,60"},
 		{again, "'--column=t.b='", "3,50,NULL"},

@@ -75,6 +75,17 @@ func TestNoValueIsLostToABackfillOfAnOlderColumnInAnyHistory(t *testing.T) {
 	assert.Contains(t, conn.Ask("CALL dolt_revert('HEAD~3..HEAD~')"), flagFromBToC)
 }
 
+// A merge takes rows through the steps of the schema only, so it does not run the UPDATE that filled c.
+func TestARowWithNoWrittenValueInADroppedColumnMergesAsItWasWritten(t *testing.T) {
+	server := compattest.Ours(t)
+	forked{one: bMovedToC[1:], other: steps("INSERT INTO t (id) VALUES (3)"), rows: "1,10,20; 2,30,40; 3,NULL,5"}.
+		check(t, server, pairs[0], pairs[1], "ALTER TABLE t ADD c INT DEFAULT 5")
+	for write, rows := range map[string]string{"INSERT INTO t (id, a) VALUES (2, 20)": "1,10,11; 2,20,NULL", "UPDATE t SET a = 20": "1,20,11"} {
+		forked{one: bMovedToC[1:], other: steps(write), rows: rows}.
+			check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT AS (a + 1) VIRTUAL, c INT)", "INSERT INTO t (id, a) VALUES (1, 10)")
+	}
+}
+
 func TestNewRowsMergeWithoutAColumnThatIsStatedToBeGone(t *testing.T) {
 	server := compattest.Ours(t)
 	base := slices.Concat(pairs, steps(bMovedToC[0], "INSERT INTO t VALUES (4, 4, 5, 6)"))

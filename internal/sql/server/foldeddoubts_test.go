@@ -63,6 +63,9 @@ func TestAnUnmarkedRevertThatFillsAColumnIsDoubtedOnlyIfACommitOfDoltsHasEmptied
 			c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1", "UPDATE `db/work`.t SET w = 5 WHERE id = 2")
 			commitUnmarked(t, node, "Revert "+strconv.Quote(undone))
 			assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer, undone)
+			if before != fillW {
+				c.expect("SELECT w FROM t ORDER BY id", "1; 5")
+			}
 		}
 	}
 }
@@ -313,19 +316,26 @@ func TestAnUnmarkedRevertOfARebuildTakesAnEditOnceItsColumnsAreStated(t *testing
 	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "--column=t.w=")
 }
 
-// mergeNewRowAcross runs statements that rename w to x and lose it, restores it by an unmarked commit, and merges an older new row.
-func mergeNewRowAcross(t *testing.T, message string, statements ...string) string {
+// restoredAsX gives edit a new row. On main it renames w to x, drops it, runs statements, and restores x by an unmarked commit.
+func restoredAsX(t *testing.T, message string, statements ...string) testClient {
 	node := newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	c.must(addW, fillW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", "ALTER TABLE t RENAME COLUMN w TO x", restored, "ALTER TABLE t DROP x")
 	c.must(statements...)
 	commitUnmarked(t, node, message)
+	return c
+}
+
+func mergeNewRowAcross(t *testing.T, message string, statements ...string) string {
+	c := restoredAsX(t, message, statements...)
 	return c.ask("CALL dolt_merge('edit')") + "; x is " + c.ask("SELECT x FROM t WHERE id = 3")
 }
 
 func TestANewRowLosesNoValueToAnUnmarkedRevertOfARangeThatEndsInARevert(t *testing.T) {
 	const message, undo = `Revert "Revert \"last\""`, "CALL dolt_revert('HEAD')"
-	assert.Contains(t, mergeNewRowAcross(t, message, "DELETE FROM t", undo), "give '--column=t.w=x'")
+	c := restoredAsX(t, message, "DELETE FROM t", undo)
+	c.mergeAsAdvised("edit", "'--column=t.w=x'")
+	c.expect("SELECT x FROM t WHERE id = 3", "300")
 	assert.Contains(t, mergeNewRowAcross(t, message, addW, undo), "may have put another in its place")
 }
 

@@ -106,7 +106,7 @@ func TestAColumnThatARenamedRevertOfARebuildRestoresLosesNoValue(t *testing.T) {
 	c.must(slices.Concat([]string{addW, forked, "INSERT INTO `db/edit`.t VALUES (3, 30, 300)", restored, dropW, renamed("v", "x")}, rebuildT)...)
 	commitUnmarked(t, node, "undo")
 	c.must(renamed("w", "y"))
-	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), "merge refused")
+	assert.Regexp(t, "merge refused.*'--column=t.v=v'", c.ask("CALL dolt_merge('edit')"))
 	c.must("CALL dolt_merge('edit', '--column=t.v=v', '--column=t.w=y')")
 	c.expect("SELECT v, y FROM t WHERE id = 3", "30,300")
 }
