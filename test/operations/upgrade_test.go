@@ -33,7 +33,7 @@ type release struct {
 
 var releases = []release{
 	{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"9cc68fa", 3, 2}, {"db34dfc", 3, 2}, {"49fb151c", 3, 2}, {"62e3f35c", 3, 2},
-	{"1252a5d-lone-voter", 1, 1},
+	{"10173b19", 3, 2}, {"1252a5d-lone-voter", 1, 1},
 }
 
 func (r release) file(name string) string { return filepath.Join("testdata", r.folder, name) }
