@@ -194,7 +194,7 @@ func (f *limited) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	if size > float64(limit) {
 		return nil, tooLarge(f.FunctionName(), limit)
 	}
-	if err := claim(ctx, int64(max(size, 0))); err != nil {
+	if err := Claim(ctx, int64(max(size, 0))); err != nil {
 		return nil, err
 	}
 	if size > 1<<10 && f.FunctionName() == "space" { // the engine's takes quadratic time

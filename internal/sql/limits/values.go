@@ -43,8 +43,8 @@ func maxValue(ctx *sql.Context) int64 {
 	return defaultMaxValue
 }
 
-// claim is Share.Claim, and also ends a statement that was cancelled within a row.
-func claim(ctx *sql.Context, size int64) error {
+// Claim is Share.Claim, and also ends a statement that was cancelled within a row.
+func Claim(ctx *sql.Context, size int64) error {
 	session, ok := ctx.Session.(Session)
 	if !ok || size < smallValue {
 		return nil
@@ -77,7 +77,7 @@ func Admit(ctx *sql.Context, value any) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return size, claim(ctx, size)
+	return size, Claim(ctx, size)
 }
 
 // checkResult refuses a computed value that is too deep, or larger than limit.
@@ -89,7 +89,7 @@ func checkResult(ctx *sql.Context, what string, value any, limit int64) error {
 	if size > limit {
 		return tooLarge(what, limit)
 	}
-	return claim(ctx, size)
+	return Claim(ctx, size)
 }
 
 // measure gives about the size of a value once it is written out. It stops soon after limit, since a document or a

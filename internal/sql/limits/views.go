@@ -23,7 +23,7 @@ func enterView(ctx *sql.Context, view *sqlparser.ViewSpec, text string, options 
 	if !ok || session.Share() == nil {
 		return nil
 	}
-	if err := cmp.Or(ctx.Err(), claim(ctx, int64(len(text)))); err != nil {
+	if err := cmp.Or(ctx.Err(), Claim(ctx, int64(len(text)))); err != nil {
 		return fail(ctx, err)
 	}
 	open := &session.Share().views

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -158,7 +159,18 @@ func (a *arguments) checkPlaces(g value, halfTurn float64) {
 }
 
 // shape gives one of the first two arguments, ready for computing.
-func (a *arguments) shape(i int) *geometry.Shape {
+func (a *arguments) shape(i int) *geometry.Shape { return a.claiming(a.sharedShape(i)) }
+
+// claiming has the statement claim the memory for a large shape's topology, if that is ever built.
+func (a *arguments) claiming(s *geometry.Shape) *geometry.Shape {
+	if !s.NeedsClaim() {
+		return s
+	}
+	ctx := a.ctx
+	return s.ClaimingBy(func(bytes int64) error { return limits.Claim(ctx, bytes) })
+}
+
+func (a *arguments) sharedShape(i int) *geometry.Shape {
 	if prepared := a.call.prepared[i].Load(); prepared != nil {
 		return prepared
 	}

@@ -93,7 +93,7 @@ func (a *arguments) isSimple(g value) bool {
 	if collection, ok := g.(types.GeomColl); ok {
 		return a.onlyTouch(collection.Geoms)
 	}
-	simple, err := geometry.New(g).IsSimple()
+	simple, err := a.claiming(geometry.New(g)).IsSimple()
 	a.check(err)
 	return simple
 }
@@ -101,7 +101,7 @@ func (a *arguments) isSimple(g value) bool {
 func (a *arguments) onlyTouch(members []value) bool {
 	var earlier []*geometry.Shape
 	for _, member := range members {
-		shape := geometry.New(member)
+		shape := a.claiming(geometry.New(member))
 		for _, other := range earlier {
 			meet, err := geometry.InteriorsMeet(shape, other)
 			if a.check(cmp.Or(err, turns.SmallStep(a.ctx))); meet || a.err != nil {

@@ -20,7 +20,9 @@ const maxCrossings = 2_000_000
 // wherever anything meets them, so that all touching happens at shared vertices, which rounding cannot part. The
 // drawing is a view from above one pole, which has no date line.
 func draw(shapes ...*Shape) ([]geom.Geometry, error) {
-	if !shapes[0].geographic() {
+	if err := claimFor(shapes...); err != nil {
+		return nil, err
+	} else if !shapes[0].geographic() {
 		return each(shapes, (*Shape).planar), nil
 	}
 	var north, south bool

@@ -107,7 +107,9 @@ func Distance(a, b *Shape) (float64, error) {
 		if distance := min(a.distanceFrom(b), b.distanceFrom(a)); distance <= math.MaxFloat64 {
 			return distance, nil
 		}
-		if distance, ok := geom.Distance(a.planar(), b.planar()); ok {
+		if err := claimFor(a, b); err != nil {
+			return 0, err
+		} else if distance, ok := geom.Distance(a.planar(), b.planar()); ok {
 			return distance, nil
 		}
 		return math.Inf(1), nil // the squares of the coordinates overflow
@@ -115,24 +117,33 @@ func Distance(a, b *Shape) (float64, error) {
 	if meet, err := Intersects(a, b); meet || err != nil {
 		return 0, err
 	}
-	first, second := a.pieces(), b.pieces()
-	if len(first)*len(second) > maxPairs {
+	if a.size < b.size {
+		a, b = b, a
+	}
+	if a.size*b.size > maxPairs {
 		return 0, ErrTooComplex
+	}
+	// Only the smaller shape's pieces are kept, of which maxPairs leaves few.
+	var few []piece
+	for s := range b.pieces {
+		few = append(few, s.measured())
 	}
 	// Edges that do not cross are closest at an end of one of them. Looking at the nearest pair first lets the
 	// others be dismissed by their balls.
-	p, q := first[0], second[0]
-	for _, f := range first {
-		for _, s := range second {
-			if f.centre.chord(s.centre) < p.centre.chord(q.centre) {
-				p, q = f, s
+	var p, q piece
+	nearest := math.Inf(1)
+	for f := range a.pieces {
+		for _, s := range few {
+			if chord := f.centre.chord(s.centre); chord < nearest {
+				p, q, nearest = f, s, chord
 			}
 		}
 	}
-	best := p.distance(q)
+	best := p.measured().distance(q)
 	leastRadius := LeastRadius(a.globe)
-	for _, f := range first {
-		for _, s := range second {
+	for f := range a.pieces {
+		f = f.measured()
+		for _, s := range few {
 			if f.centre.chord(s.centre)*leastRadius-f.reach-s.reach < best {
 				best = min(best, f.distance(s))
 			}
@@ -168,16 +179,23 @@ type piece struct {
 	reach  float64
 }
 
-func (s *Shape) pieces() (all []piece) {
+// pieces yields them without their reach.
+func (s *Shape) pieces(yield func(piece) bool) {
 	for path := range s.paths() {
 		if len(path) == 1 {
 			path = []types.Point{path[0], path[0]}
 		}
 		for a, b := range edges(path) {
-			all = append(all, piece{s.globe, a, b, direction(a.X*degree, a.Y*degree), metresBetween(s.globe, a, b)})
+			if !yield(piece{globe: s.globe, a: a, b: b, centre: direction(a.X*degree, a.Y*degree)}) {
+				return
+			}
 		}
 	}
-	return all
+}
+
+func (p piece) measured() piece {
+	p.reach = metresBetween(p.globe, p.a, p.b)
+	return p
 }
 
 func (p piece) distance(q piece) float64 {

@@ -39,6 +39,37 @@ type Shape struct {
 	cut []types.Polygon
 	// outline is nil for a small shape.
 	outline *outline
+	// size counts the points and the edges.
+	size int
+	// claim is nil, or comes before work that takes many times the bytes of the vertices.
+	claim func(bytes int64) error
+}
+
+// leastClaimed is the size from which such work needs a claim.
+const leastClaimed = 4096
+
+// NeedsClaim reports whether the shape should be given to ClaimingBy.
+func (s *Shape) NeedsClaim() bool { return s.size >= leastClaimed }
+
+// ClaimingBy gives the same shape for the use of one statement.
+func (s *Shape) ClaimingBy(claim func(bytes int64) error) *Shape {
+	claiming := *s
+	claiming.claim = claim
+	return &claiming
+}
+
+func claimFor(shapes ...*Shape) error {
+	var claim func(bytes int64) error
+	var size int
+	for _, s := range shapes {
+		if size += s.size; s.claim != nil {
+			claim = s.claim
+		}
+	}
+	if claim == nil {
+		return nil
+	}
+	return claim(int64(size) * types.PointSize)
 }
 
 // New takes a geometry apart. If it is geographic, its coordinates must be in range.
@@ -72,8 +103,9 @@ func (s *Shape) complete() {
 		s.box = s.geographicBox()
 	}
 	vertices := 0
+	s.size = len(s.points)
 	for path := range s.wholeStretches {
-		vertices += len(path.vertices)
+		vertices, s.size = vertices+len(path.vertices), s.size+len(path.vertices)-1
 	}
 	if vertices >= leastInOutline && s.hasEdgesInBoxes() {
 		s.outline = new(outline)
