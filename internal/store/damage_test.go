@@ -179,6 +179,22 @@ func TestLostPageOfIndexHealsFromParity(t *testing.T) {
 	require.EqualValues(t, 1, f.Stats().Repairs)
 }
 
+func TestAReadOnlyStoreIsWholeIfParityMendsItsIndex(t *testing.T) {
+	f, _ := oldTree(t, chunktest.Shape{Depth: 2, Fanout: 90, LeafSize: 16})
+	index := f.state.Load().saved.Index[0].File
+	file, err := os.OpenFile(f.path(index), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, 4096), 3*4096)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	f.opts.ReadOnly = true
+	f.reopen()
+	verified, err := f.Verify(t.Context(), nil)
+	require.NoError(t, err)
+	require.Empty(t, verified.Problems)
+	require.Equal(t, index.Name, f.state.Load().saved.Index[0].File.Name, "nothing is written")
+}
+
 func TestTruncatedMappingIsAnErrorAndNoCrash(t *testing.T) {
 	f, commit := oldTree(t, smallTree)
 	view := f.View()

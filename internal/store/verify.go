@@ -73,7 +73,9 @@ func (s *Store) verify(ctx context.Context, progress func(done, total uint64), i
 	if err := ctx.Err(); err != nil {
 		return v.result, err
 	}
-	v.report(s.merger.settle(ctx))
+	if !s.opts.ReadOnly {
+		v.report(s.merger.settle(ctx))
+	}
 	v.result.Repaired = s.repairer.count.Load() - repairs
 	if v.result.Repaired > 0 {
 		v.report(s.Sync(ctx))

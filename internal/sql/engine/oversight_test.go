@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -71,4 +72,38 @@ func TestALookupHasAShareOfMemoryWhileItIsOverseen(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, batches)
 	require.Nil(t, s.Share())
+}
+
+func TestABatchOfWideRowsIsSmallThoughTheyAreEmpty(t *testing.T) {
+	const rows, columns = 600, 300
+	e := New(Config{Node: repotest.New(serial.Format{}), MaxTransactionBytes: 1 << 30, MaxTransactionAge: time.Hour, Logger: slog.Default()})
+	s := e.NewSession(Client{User: "root", Rights: access.Fixed("root", access.Admin)})
+	t.Cleanup(s.Close)
+	create, insert := "CREATE TABLE ways (id INT PRIMARY KEY", "INSERT INTO ways (id) VALUES (0)"
+	for i := range columns {
+		create += fmt.Sprintf(", tag%d INT", i)
+	}
+	for i := 1; i < rows; i++ {
+		insert += fmt.Sprintf(", (%d)", i)
+	}
+	for _, query := range []string{"CREATE DATABASE db", "USE db", create + ")", insert} {
+		runPlanned(t, s, query)
+	}
+	const query = "SELECT * FROM ways WHERE id >= 0"
+	batches := 0
+	send := func(batch *sqltypes.Result) error {
+		batches++
+		require.Less(t, len(batch.Rows)*columns, 10_000)
+		return nil
+	}
+	_, _, err := s.Lookup(t.Context(), query, false, nil, send)
+	require.NoError(t, err)
+	require.NotZero(t, batches)
+
+	batches = 0
+	statement, _, err := s.Parse(query, false)
+	require.NoError(t, err)
+	_, err = s.Run(t.Context(), statement, nil, send)
+	require.NoError(t, err)
+	require.NotZero(t, batches)
 }

@@ -85,8 +85,7 @@ func (st *statementState) encode(
 				}
 			}
 		}
-		if batch.Rows = append(batch.Rows, values); send == nil ||
-			size < fastpath.BatchBytes && len(batch.Rows) < fastpath.BatchRows {
+		if batch.Rows = append(batch.Rows, values); send == nil || !fastpath.IsFullBatch(size, len(batch.Rows), len(schema)) {
 			continue
 		}
 		if err := errors.Join(turns.Step(ctx), send(batch)); err != nil {

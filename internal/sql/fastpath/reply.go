@@ -11,7 +11,14 @@ import (
 const (
 	BatchBytes = 64 << 10
 	BatchRows  = 512
+	// batchCells bounds wide rows, since even a NULL takes 32 bytes.
+	batchCells = 8192
 )
+
+// IsFullBatch takes the bytes of a batch's values, and its shape.
+func IsFullBatch(bytes, rows, columns int) bool {
+	return bytes >= BatchBytes || rows >= BatchRows || rows*columns >= batchCells
+}
 
 // Reply is a batch of a result. A plan uses its replies again, so that their fields are described only once.
 type Reply struct {
@@ -67,7 +74,7 @@ func CopyFields(originals []*querypb.Field) []*querypb.Field {
 
 // sendIfFull passes a full batch to send, and then uses its memory again.
 func (r *Reply) sendIfFull(send func(*sqltypes.Result) error) error {
-	if len(r.text) < BatchBytes && len(r.Rows) < BatchRows {
+	if !IsFullBatch(len(r.text), len(r.Rows), len(r.Fields)) {
 		return nil
 	}
 	err := send(&sqltypes.Result{Fields: r.Fields, Rows: r.Rows})
