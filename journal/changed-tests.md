@@ -924,3 +924,5 @@ A merge [no longer guesses](merges-cross-known-steps.md), so a test that demande
 | Three tests of huge pages and of the heap's runway | Deleted | [Their code is gone](bugs/mapped-heap-meets-data-limit.md) |
 | The simulator's real voters | A hung disk is one more fault | No assertion changed, but a seed draws other faults than before |
 | `rivals`, `turn`, `traces`, `lookalikes`, `usage` and `room/watch`; the rigs of `primary` and `uplink` | They follow new names, signatures and fields | As strict: only the setup changed |
+| `TestASummarizerSleepsUntilItsOwnBranchMoves` | It lets the summarizers join before it commits | As strict: its sleep ended at the same simulated instant as their timers. The exact counts stay |
+| `TestAUniqueIndexWithoutItsNullsIsTakenAndMadeAgain`, which is new | Its table has no seal, as one that Dolt wrote | The same assertions |
