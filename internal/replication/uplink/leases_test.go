@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -136,4 +137,47 @@ func TestAFollowerWhoseDiskHangsLosesItsTurnsAndLocks(t *testing.T) {
 			require.ErrorIs(t, err, repo.ErrUnavailable)
 		}
 	}
+}
+
+func TestARemovedUserLosesItsLocksThoughItsFollowerHasNotHeard(t *testing.T) {
+	for _, awaitsAnother := range []bool{false, true} {
+		v := &voter{}
+		v.answer = func(ctx context.Context, _ access.Errand) error {
+			if v.Keeps(repo.Locks) {
+				v.removed.Store(true)
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			v.turn <- struct{}{}
+			return nil
+		}
+		_, visit := v.link(t)
+		reply, err := visit.Ask(t.Context(), repo.Errand{Subject: repo.Locks})
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		if awaitsAnother {
+			_, err = visit.Ask(ctx, repo.Errand{Subject: repo.Locks, Locked: true})
+			require.ErrorIs(t, err, reflog.ErrVoidLocks)
+		}
+		v.removed.Store(true)
+		require.Eventually(t, func() bool { return !v.Keeps(repo.Locks) }, 30*time.Second, time.Millisecond)
+		<-reply.Lost
+	}
+}
+
+func TestAFollowerAtWhichNobodyWroteHasNothingToSettleAfterARestart(t *testing.T) {
+	v := &voter{}
+	first, _ := v.link(t)
+	require.NoError(t, first.Settle(t.Context()))
+	first.stop()
+	v.cutOff.Store(true)
+
+	second := New(first.opts)
+	defer second.stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	knownbug.Open(t, "writing-replica-refuses-latest-reads", "it needs a primary", func(t require.TestingT) {
+		require.NoError(t, second.Settle(ctx), "it needs a primary")
+	})
 }

@@ -61,6 +61,7 @@ type Host struct {
 
 var (
 	errOutOfTouch = errors.New("it is out of touch with the other primaries")
+	errUserGone   = errors.New("the user who holds its named locks is shut out")
 	errCalledOff  = fmt.Errorf("%w by the follower", context.Canceled)
 )
 
@@ -99,6 +100,9 @@ type stay struct {
 	stuck  chan struct{}
 	// shown is the follower's position, by its last ping.
 	shown atomic.Uint64
+	// holder gives the rights of the user whose named locks the guest keeps, or is nil. The follower may be the last to
+	// hear that the user is gone.
+	holder atomic.Pointer[func() *access.Rights]
 	// lapsed says that the follower believes in a turn that it has lost by lagging.
 	lapsed bool
 	// stage is nil between errands, unless it is kept. Its chunks have stagedBytes, and the most that one errand has brought
@@ -141,6 +145,8 @@ func (s *stay) listenUntilCancel(ctx context.Context) error {
 			return err
 		case kind == kindPing && !s.Voter.ProvenWithin(patience):
 			return errOutOfTouch
+		case kind == kindPing && s.isHolderGone():
+			return errUserGone
 		case kind == kindPing:
 			position, err := decode[uint64](body)
 			if err != nil {
@@ -161,6 +167,11 @@ func (s *stay) listenUntilCancel(ctx context.Context) error {
 	}
 }
 
+func (s *stay) isHolderGone() bool {
+	rights := s.holder.Load()
+	return rights != nil && (*rights)().Role == access.None
+}
+
 func (s *stay) obey(ctx context.Context) error {
 	// A follower can use a turn only once it shows the position of that turn. If it lags, the others must not wait.
 	var due <-chan time.Time
@@ -178,6 +189,9 @@ func (s *stay) obey(ctx context.Context) error {
 			s.guest.End(repo.Changes)
 		case f := <-s.frames:
 			r, err := s.handle(ctx, f)
+			if !s.guest.Keeps(repo.Locks) {
+				s.holder.Store(nil)
+			}
 			if cause := context.Cause(f.wanted); cause != nil && !errors.Is(cause, errCalledOff) {
 				return err // the line is ending, and a refusal for that would keep the follower from trying another voter
 			}
@@ -274,6 +288,9 @@ func (s *stay) answer(ctx context.Context, asked request, cargo *unloading) ([]b
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, rights.Limits.Timeout)
 		defer cancel()
+	}
+	if asked.Subject == repo.Locks {
+		s.holder.Store(&current)
 	}
 	asked.Origin.Voter = s.conn.Peer.Name
 	return s.guest.Answer(ctx, access.Errand{

@@ -36,6 +36,8 @@ type voter struct {
 	answer func(context.Context, access.Errand) error
 	stalls func() bool
 	cutOff atomic.Bool
+	// removed ends the account of its users.
+	removed atomic.Bool
 	// turn has a token while the guest holds one.
 	turn chan struct{}
 }
@@ -47,11 +49,16 @@ func (v *voter) FenceOrigin(_ context.Context, upTo reflog.Ticket) error {
 	return nil
 }
 
-func (*voter) Login(name, password string) (func() *access.Rights, error) {
+func (v *voter) Login(name, password string) (func() *access.Rights, error) {
 	if password != "secret\xff" {
 		return nil, access.ErrWrongLogin
 	}
-	return access.Fixed(name, access.ReadWrite), nil
+	return func() *access.Rights {
+		if v.removed.Load() {
+			return access.Holding(name, access.None)
+		}
+		return access.Holding(name, access.ReadWrite)
+	}, nil
 }
 
 func (v *voter) Answer(ctx context.Context, e access.Errand) ([]byte, error) {
