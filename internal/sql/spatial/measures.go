@@ -103,7 +103,7 @@ func (a *arguments) onlyTouch(members []value) bool {
 	for _, member := range members {
 		shape := a.claiming(geometry.New(member))
 		for _, other := range earlier {
-			meet, err := geometry.InteriorsMeet(shape, other)
+			meet, err := geometry.InteriorsMeet(a.ctx, shape, other)
 			if a.check(cmp.Or(err, turns.SmallStep(a.ctx))); meet || a.err != nil {
 				return false
 			}

@@ -1,26 +1,32 @@
 package spatial
 
 import (
+	"context"
+
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
 // relation is a question about two shapes that are not empty.
-type relation func(a, b *geometry.Shape) (bool, error)
+type relation func(ctx context.Context, a, b *geometry.Shape) (bool, error)
 
 func (r relation) reversed() relation {
-	return func(a, b *geometry.Shape) (bool, error) { return r(b, a) }
+	return func(ctx context.Context, a, b *geometry.Shape) (bool, error) { return r(ctx, b, a) }
+}
+
+func intersects(_ context.Context, a, b *geometry.Shape) (bool, error) {
+	return geometry.Intersects(a, b)
 }
 
 func betweenBoxes(holds func(a, b geometry.Box) bool) relation {
-	return func(a, b *geometry.Shape) (bool, error) { return holds(a.Box(), b.Box()), nil }
+	return func(_ context.Context, a, b *geometry.Shape) (bool, error) { return holds(a.Box(), b.Box()), nil }
 }
 
 func relations() map[string]function {
 	return map[string]function{
-		"st_intersects": predicate(geometry.Intersects),
-		"st_disjoint":   negation(geometry.Intersects),
+		"st_intersects": predicate(intersects),
+		"st_disjoint":   negation(intersects),
 		"st_within":     predicate(geometry.Within),
 		"st_contains":   predicate(relation(geometry.Within).reversed()),
 		"st_equals":     equality(geometry.Equals),
@@ -47,7 +53,7 @@ func predicateFor(holds relation, isDefined func(a, b int) bool) function {
 		if !ok || first.IsEmpty() || second.IsEmpty() || !isDefined(first.Dimension(), second.Dimension()) {
 			return nil
 		}
-		result, err := holds(first, second)
+		result, err := holds(a.ctx, first, second)
 		a.check(err)
 		return result
 	}}
@@ -58,8 +64,8 @@ func predicate(holds relation) function {
 }
 
 func negation(holds relation) function {
-	f := predicate(func(a, b *geometry.Shape) (bool, error) {
-		result, err := holds(a, b)
+	f := predicate(func(ctx context.Context, a, b *geometry.Shape) (bool, error) {
+		result, err := holds(ctx, a, b)
 		return !result, err
 	})
 	f.needsContact = false

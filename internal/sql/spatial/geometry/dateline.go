@@ -2,6 +2,7 @@ package geometry
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -58,7 +59,7 @@ func (s *Shape) isValidAsCut() bool {
 }
 
 // sew closes the cuts in the drawing of a shape that isValidAsCut.
-func sew(drawn geom.Geometry) (geom.Geometry, error) {
+func sew(ctx context.Context, drawn geom.Geometry) (geom.Geometry, error) {
 	var polygons, others []geom.Geometry
 	for _, part := range drawn.Dump() {
 		if !part.IsPolygon() {
@@ -67,7 +68,7 @@ func sew(drawn geom.Geometry) (geom.Geometry, error) {
 		}
 		if part.Validate() != nil {
 			var err error
-			if part, err = sewPolygon(part.MustAsPolygon()); err != nil {
+			if part, err = sewPolygon(ctx, part.MustAsPolygon()); err != nil {
 				return geom.Geometry{}, err
 			}
 		}
@@ -82,7 +83,7 @@ func sew(drawn geom.Geometry) (geom.Geometry, error) {
 
 // sewPolygon is for one that meets itself, as Antarctica does on its way to the pole. A drawing touches only at shared
 // vertices, so its rings fall into simple loops there, and the polygon is what an odd number of those enclose.
-func sewPolygon(polygon geom.Polygon) (area geom.Geometry, err error) {
+func sewPolygon(ctx context.Context, polygon geom.Polygon) (area geom.Geometry, err error) {
 	var loops []geom.Polygon
 	for _, ring := range polygon.DumpRings() {
 		loops = appendLoops(loops, vertices(ring.AsGeometry()))
@@ -94,6 +95,9 @@ func sewPolygon(polygon geom.Polygon) (area geom.Geometry, err error) {
 		var joined []geom.Geometry
 		for pair := range slices.Chunk(layers, 2) {
 			if area = pair[0]; len(pair) == 2 {
+				if err := ctx.Err(); err != nil {
+					return area, err
+				}
 				if area, err = geom.SymmetricDifference(area, pair[1]); err != nil {
 					return area, err
 				}

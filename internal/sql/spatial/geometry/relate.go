@@ -2,6 +2,7 @@ package geometry
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 
@@ -48,7 +49,7 @@ func Intersects(a, b *Shape) (bool, error) {
 }
 
 // Within reports whether a lies in b, and not only on its boundary.
-func Within(a, b *Shape) (bool, error) {
+func Within(ctx context.Context, a, b *Shape) (bool, error) {
 	if apart(a, b) || a.Dimension() > b.Dimension() || !a.geographic() && !b.box.Covers(a.box) {
 		return false, nil
 	}
@@ -58,7 +59,7 @@ func Within(a, b *Shape) (bool, error) {
 		}
 	}
 	if a.Dimension() > 0 || b.collection || !b.canLocate() || b.cut != nil && !a.box.isPlain() {
-		return relate(a, b, func(m matrix) bool { return m.interiorsMeet() && !m.firstSticksOut() })
+		return relate(ctx, a, b, func(m matrix) bool { return m.interiorsMeet() && !m.firstSticksOut() })
 	}
 	best := exterior
 	for _, p := range a.points {
@@ -88,24 +89,26 @@ func (s *Shape) staysClear(box Box) bool {
 }
 
 // Equals reports whether the shapes have the same points.
-func Equals(a, b *Shape) (bool, error) {
+func Equals(ctx context.Context, a, b *Shape) (bool, error) {
 	if a.Dimension() != b.Dimension() || !a.geographic() && a.box != b.box {
 		return false, nil
 	}
-	return relate(a, b, func(m matrix) bool { return !m.firstSticksOut() && !m.secondSticksOut() })
+	return relate(ctx, a, b, func(m matrix) bool { return !m.firstSticksOut() && !m.secondSticksOut() })
 }
 
 // InteriorsMeet reports whether the shapes do more than touch.
-func InteriorsMeet(a, b *Shape) (bool, error) { return relate(a, b, matrix.interiorsMeet) }
+func InteriorsMeet(ctx context.Context, a, b *Shape) (bool, error) {
+	return relate(ctx, a, b, matrix.interiorsMeet)
+}
 
 // Touches reports whether the shapes meet, but their interiors do not.
-func Touches(a, b *Shape) (bool, error) {
-	return relate(a, b, func(m matrix) bool { return !m.interiorsMeet() && m.any(1, 3, 4) })
+func Touches(ctx context.Context, a, b *Shape) (bool, error) {
+	return relate(ctx, a, b, func(m matrix) bool { return !m.interiorsMeet() && m.any(1, 3, 4) })
 }
 
 // Crosses reports whether a passes through b, which must not have a lower dimension, and out of it.
-func Crosses(a, b *Shape) (bool, error) {
-	return relate(a, b, func(m matrix) bool {
+func Crosses(ctx context.Context, a, b *Shape) (bool, error) {
+	return relate(ctx, a, b, func(m matrix) bool {
 		if a.Dimension() == b.Dimension() {
 			return m[0] == '0'
 		}
@@ -114,8 +117,8 @@ func Crosses(a, b *Shape) (bool, error) {
 }
 
 // Overlaps reports whether shapes of one dimension share a part of that dimension, and neither covers the other.
-func Overlaps(a, b *Shape) (bool, error) {
-	return relate(a, b, func(m matrix) bool {
+func Overlaps(ctx context.Context, a, b *Shape) (bool, error) {
+	return relate(ctx, a, b, func(m matrix) bool {
 		return int(m[0]-'0') == a.Dimension() && m.firstSticksOut() && m.secondSticksOut()
 	})
 }
@@ -149,7 +152,7 @@ func (m matrix) firstSticksOut() bool  { return m.any(2, 5) }
 func (m matrix) secondSticksOut() bool { return m.any(6, 7) }
 
 // relate decides a relation that never holds between shapes that are apart.
-func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
+func relate(ctx context.Context, a, b *Shape, holds func(matrix) bool) (bool, error) {
 	// Most rows lie well inside or well outside a large shape, whose topology is slow to build.
 	switch {
 	case apart(a, b):
@@ -174,7 +177,7 @@ func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
 			if !s.isValidAsCut() {
 				return false, ErrInvalid
 			}
-			if g, err = sew(g); err != nil {
+			if g, err = sew(ctx, g); err != nil {
 				return false, fmt.Errorf("joining the parts at the date line: %w", err)
 			}
 		}
