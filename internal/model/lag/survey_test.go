@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/lag"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -90,6 +91,17 @@ func TestTheWorstLagAndItsCause(t *testing.T) {
 		}
 		assert.Equal(t, c.want, got, name)
 	}
+}
+
+func TestAReplicaThatStandsStillNowAndThenIsBlamed(t *testing.T) {
+	// It is stopped for 0.5 s in every 2 s. Its own delay is a median, and so shows nothing of that.
+	c := chain(3, 4, 67)
+	c.Nodes[2].Lag.Worst, c.Nodes[2].OwnDelay = 505*ms, ms
+	survey.Complete(c)
+	require.Equal(t, "replica", c.Lag.Cause)
+	knownbug.Open(t, "dashboard-misleads", "a sound link is blamed", func(t require.TestingT) {
+		require.Empty(t, c.Lag.Via, "a sound link is blamed")
+	})
 }
 
 func TestALinksDelayLeavesOutThatOfItsEnds(t *testing.T) {

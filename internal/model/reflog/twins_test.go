@@ -1,6 +1,7 @@
 package reflog_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/reflog/reflogtest"
@@ -64,4 +66,30 @@ func TestADatabaseGetsNoTwin(t *testing.T) {
 		require.EqualError(t, err, `the database is spelled "Cafés", not "CAFÉS"`)
 		require.ErrorIs(t, err, reflog.ErrInvalid)
 	}
+}
+
+// listedCatalog counts the names of databases that it lists, each of which costs the store a seek.
+type listedCatalog struct {
+	reflog.Catalog
+	listed int
+}
+
+func (c *listedCatalog) Databases() ([]string, error) {
+	names, err := c.Catalog.Databases()
+	c.listed += len(names)
+	return names, err
+}
+
+func TestADatabaseIsCreatedWithoutListingAllOthers(t *testing.T) {
+	refs := reflogtest.Refs{}
+	for i := range 1000 {
+		refs[reflog.Ref{Database: fmt.Sprint("tenant_", i), Name: "refs/heads/main"}] = someState
+	}
+	catalog, create := &listedCatalog{Catalog: refs}, reflog.Update{Name: "refs/heads/main", Target: someState.Target}
+	p := &reflog.Proposal{Database: "tenant_1000", Scope: reflog.CreateDatabase, Updates: []reflog.Update{create}}
+	_, err := reflog.Next(reflog.Head{}, catalog, p, time.Time{})
+	require.NoError(t, err)
+	knownbug.Open(t, "create-database-is-quadratic", "it lists them all", func(t require.TestingT) {
+		require.Less(t, catalog.listed, len(refs)/10, "it lists them all")
+	})
 }

@@ -261,3 +261,19 @@ func TestAReplicaWithNoRoomToLoadFromItsCourierTakesACopyFromItsUpstream(t *test
 	p.requireWhole(t, tip)
 	require.Less(t, replica.Received()-byHash, uint64(1<<20))
 }
+
+func TestABacklogComesByWayOfACourierAsACopy(t *testing.T) {
+	p := newPair(t)
+	replica := newExchange(t, p.cluster.Node(t, "replica", status.Replica), p.to, chunktest.Format{})
+	courier := serve(t, p.cluster.Node(t, "courier", status.Replica), p.from)
+	replica.SetWays([]string{p.address}, transfer.Ways{Courier: transfer.Courier{Address: courier}})
+	tip := p.scatter(t)
+
+	lease, err := replica.Fill(t.Context(), []chunk.Addr{tip})
+	require.NoError(t, err)
+	defer lease.Release()
+	p.requireWhole(t, tip)
+	knownbug.Open(t, "siblings-load-backlog-whole", "each version comes whole", func(t require.TestingT) {
+		require.Less(t, replica.Received(), uint64(1<<20), "each version comes whole")
+	})
+}

@@ -9,6 +9,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestLoadData(t *testing.T) {
@@ -173,4 +175,16 @@ func TestALoadedVariableIsComparedWithoutCase(t *testing.T) {
 	}
 	assert.Contains(t, c.ask("LOAD DATA LOCAL INFILE 'Reader::capitals' INTO TABLE folded.l CHARACTER SET sjis (@on, note) SET a = @on = 1"),
 		"error 1105")
+}
+
+func TestAFieldLoadedInALatin1DatabaseIsComparedWithAVariable(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).connect("")
+	mysql.RegisterReaderHandler("placeholders", func() io.Reader { return strings.NewReader("1\ta\n2\tn/a\n") })
+	c.must("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci", "CREATE DATABASE old CHARACTER SET latin1", "USE old",
+		"CREATE TABLE l (id INT PRIMARY KEY, v VARCHAR(9))", "SET @none = 'n/a'")
+	answer := c.ask("LOAD DATA LOCAL INFILE 'Reader::placeholders' INTO TABLE l (id, @v) SET v = NULLIF(@v, @none)")
+	knownbug.Open(t, "latin1-load-refuses-variable", "1267", func(t require.TestingT) {
+		require.Empty(t, answer)
+		require.Equal(t, "1,a; 2,NULL", c.ask("SELECT * FROM l"))
+	})
 }
