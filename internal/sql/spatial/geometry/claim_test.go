@@ -40,7 +40,7 @@ func TestALargeShapeIsMeasuredInPlaceOrClaimsItsRoom(t *testing.T) {
 		require.ErrorIs(t, err, errNoRoom)
 		_, err = country.IsSimple()
 		require.ErrorIs(t, err, errNoRoom)
-		_, err = Equals(country, country)
+		_, err = Equals(t.Context(), country, country)
 		require.ErrorIs(t, err, errNoRoom)
 	}
 }
