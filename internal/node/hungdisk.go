@@ -10,7 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/primary"
 )
 
 const probeInterval = time.Second
@@ -45,11 +44,4 @@ func (i *instance) diskProblems() (problems []status.Problem) {
 		report("%s has waited over %s for its disk to read a chunk; the nodes below it ask others")
 	}
 	return problems
-}
-
-// writableVoter tells the followers that write through a voter to turn to another, while it stands aside.
-type writableVoter struct{ *primary.Group }
-
-func (v writableVoter) ProvenWithin(bound time.Duration) bool {
-	return v.Group.ProvenWithin(bound) && !v.StandsAside()
 }

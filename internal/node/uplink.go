@@ -44,7 +44,7 @@ func (i *instance) voterAddresses() (addresses []string) {
 // hostUplinks lets a voter take the writes of followers.
 func (i *instance) hostUplinks(cfg config.Node) {
 	host := &uplink.Host{
-		Voter: writableVoter{i.group}, Head: i.store.Head, Format: serial.Format{}, Users: i.users, NewGuest: i.sql.NewGuest,
+		Voter: i.group, Head: i.store.Head, Format: serial.Format{}, Users: i.users, NewGuest: i.sql.NewGuest,
 		MaxConnections: cfg.MaxConnections, MaxBytes: cfg.MaxTransactionBytes.Bytes,
 	}
 	host.Serve(i.peers)

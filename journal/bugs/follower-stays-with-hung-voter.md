@@ -9,7 +9,7 @@
 
 **Cause.** The voter took being in touch for being able to write.
 
-**Fix.** A voter that stands aside hangs up on followers, and refuses new lines. See [A disk that hangs](../a-disk-that-hangs.md).
+**Fix.** Followers leave a voter that stands aside, [except for named locks](hung-first-primary-ends-followers-locks.md). See [A disk that hangs](../a-disk-that-hangs.md).
 
 **Test.** `TestAVoterWhoseDiskHangsLeavesTheBalancerAndTheLead`, in `test/faults`, writes through a follower.
 

@@ -25,7 +25,10 @@ const (
 	maxShunned = 2
 )
 
-var errDiskHangs = errors.New("the disk of this node hangs")
+var (
+	errDiskHangs   = errors.New("the disk of this node hangs")
+	errStandsAside = errors.New("the disk of the primary hangs")
+)
 
 // line is the follower's end of a connection to a voter.
 type line struct {
@@ -45,7 +48,9 @@ func (l *line) listen() error {
 		kind, body, err := l.conn.Receive()
 		if err != nil {
 			return err
-		} else if kind == kindPing {
+		} else if kind == kindAside && l.pool.hasChoice() {
+			return errStandsAside
+		} else if kind == kindPing || kind == kindAside {
 			continue
 		}
 		r, err := decode[reply](body)
@@ -99,6 +104,9 @@ type pool struct {
 	// idle has the last used last.
 	idle []*line
 }
+
+// hasChoice is false for named locks, which only one voter keeps. They need no disk.
+func (p *pool) hasChoice() bool { return p.subject != repo.Locks }
 
 // take gives a line that must be put back, to a voter that is not shunned. It fails with repo.ErrUnavailable. Whoever shuns
 // a voter has had an answer from it, and so does not wait for another to come back.
@@ -225,11 +233,13 @@ func (p *pool) dial(address string) (_ *line, err error) {
 		return nil, err
 	}
 	l.conn.Patience = patience + opts.Credentials.Slack(address)
-	coordinates, err := peer.ReceiveValue[bool](l.conn, kindGreeting)
+	hello, err := peer.ReceiveValue[greeting](l.conn, kindGreeting)
 	switch {
 	case err != nil:
 		return nil, err
-	case p.subject == repo.Locks && !coordinates:
+	case hello.StandsAside && p.hasChoice():
+		return nil, errStandsAside
+	case p.subject == repo.Locks && !hello.KeepsLocks:
 		return nil, errors.New("the primary that keeps the named locks is out of this node's reach")
 	case !spare():
 		return nil, ctx.Err()

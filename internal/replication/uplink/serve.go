@@ -36,6 +36,8 @@ type Voter interface {
 	repo.Node
 	// ProvenWithin reports whether it has lately been in touch with a majority.
 	ProvenWithin(bound time.Duration) bool
+	// StandsAside says that followers should take to other voters what those can do as well.
+	StandsAside() bool
 	// FenceOrigin has the group void a follower's tickets up to one, and returns once that is applied here. The number
 	// zero begins a run in place of the follower's last.
 	FenceOrigin(ctx context.Context, upTo reflog.Ticket) error
@@ -76,7 +78,8 @@ func (h *Host) serve(ctx context.Context, conn *peer.Conn) error {
 		return errOutOfTouch
 	}
 	conn.Limit, conn.Patience = maxFrame, patience
-	if err := peer.SendValue(conn, kindGreeting, h.Voter.Coordinates() == nil); err != nil {
+	hello := greeting{KeepsLocks: h.Voter.Coordinates() == nil, StandsAside: h.Voter.StandsAside()}
+	if err := peer.SendValue(conn, kindGreeting, hello); err != nil {
 		return err
 	}
 	work, ctx := errgroup.WithContext(ctx)
@@ -85,7 +88,12 @@ func (h *Host) serve(ctx context.Context, conn *peer.Conn) error {
 	defer s.guest.End(repo.Locks)
 	defer s.guest.End(repo.Changes)
 	defer s.dropCargo()
-	go ping(ctx, conn, h.Head, func() { h.heads.overdue(h.Head().Position) })
+	go ping(ctx, conn, h.Head, func() {
+		h.heads.overdue(h.Head().Position)
+		if h.Voter.StandsAside() {
+			_ = conn.Send(kindAside) // if that fails, so does listen
+		}
+	})
 	work.Go(func() error { return s.listen(ctx) })
 	work.Go(func() error { return s.obey(ctx) })
 	return work.Wait()

@@ -36,6 +36,7 @@ type voter struct {
 	answer func(context.Context, access.Errand) error
 	stalls func() bool
 	cutOff atomic.Bool
+	aside  atomic.Bool
 	// removed ends the account of its users.
 	removed atomic.Bool
 	// turn has a token while the guest holds one.
@@ -43,6 +44,8 @@ type voter struct {
 }
 
 func (v *voter) ProvenWithin(time.Duration) bool { return !v.cutOff.Load() }
+
+func (v *voter) StandsAside() bool { return v.aside.Load() }
 
 func (v *voter) FenceOrigin(_ context.Context, upTo reflog.Ticket) error {
 	v.fences <- upTo
@@ -304,4 +307,28 @@ func TestALaggingFollowerLosesItsTurn(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("no other writer got the turn")
 	}
+}
+
+func TestAVoterThatStandsAsideKeepsOnlyItsLinesForLocks(t *testing.T) {
+	v := &voter{answer: func(context.Context, access.Errand) error { return nil }}
+	u, visit := v.link(t)
+	address := u.opts.Voters()[0]
+	forLocks, err := u.pools[repo.Locks].take(t.Context())
+	require.NoError(t, err)
+	forChanges, err := u.pools[repo.Changes].take(t.Context())
+	require.NoError(t, err)
+
+	v.aside.Store(true)
+	select {
+	case <-forChanges.life.Done():
+	case <-time.After(time.Minute):
+	}
+	require.ErrorIs(t, context.Cause(forChanges.life), errStandsAside)
+	_, err = u.pools[repo.Changes].dial(address)
+	require.ErrorIs(t, err, errStandsAside)
+
+	_, err = visit.Ask(t.Context(), repo.Errand{Subject: repo.Locks})
+	require.NoError(t, err, "on a new line")
+	time.Sleep(pingInterval) // so that the old line has been told too
+	require.NoError(t, context.Cause(forLocks.life))
 }

@@ -21,7 +21,7 @@ import (
 var service = peer.Service{Name: "uplink", Servers: peer.Voters, Callers: []status.Role{status.Relay, status.Replica}}
 
 const (
-	kindGreeting peer.Kind = iota + 1 // down, and first: whether the voter keeps the named locks
+	kindGreeting peer.Kind = iota + 1 // down, and first: a greeting
 	kindPing                          // both ways: the sender's position
 	kindRequest                       // up: a request. Its cargo follows, and then kindGo
 	kindCargo                         // up: a bundle
@@ -31,6 +31,7 @@ const (
 	kindFence                         // up: a reflog.Ticket, as Voter.FenceOrigin takes it
 	kindReply                         // down: the reply to a request or a fence
 	kindStuck                         // up, beside each ping while the follower's disk is stuck: it can use no turn
+	kindAside                         // down, beside each ping while the voter stands aside
 )
 
 const (
@@ -40,6 +41,8 @@ const (
 	// maxFrame has room for a bundle whose chunks do not shrink.
 	maxFrame = bundle.MaxSize + 1<<20
 )
+
+type greeting struct{ KeepsLocks, StandsAside bool }
 
 type request struct {
 	Subject        repo.Subject
