@@ -41,7 +41,7 @@ A write that was checked before that is tried again.
 
 - A ref that is made and deleted again, or one that matches a watched pattern and is moved and reset, wholly between the check and the entry. The
   group would have to keep names, and save them at each delete. Both changes then lie within the `COMMIT`, which can count as coming first.
-- A transaction that only locks makes no entry. It misses a commit that was both reset away and pruned.
+- A transaction that only locks makes no entry. So it [clashes at any gap in the log](bugs/lock-misses-pruned-reset.md), even if nothing was reset.
 
 ## Wrong guesses
 

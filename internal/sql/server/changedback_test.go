@@ -358,6 +358,19 @@ func TestATransactionClashesWithACollectedCommit(t *testing.T) {
 	}
 }
 
+func TestATransactionThatOnlyLocksClashesWithAPrunedReset(t *testing.T) {
+	node := newNode(t)
+	own, rival := serve(t, Options{Node: node}).withTable(), serve(t, Options{Node: node}).connect("db")
+	own.must("BEGIN", "SELECT v FROM t WHERE id = 1 FOR UPDATE")
+	rival.must("UPDATE t SET v = 7 WHERE id = 1", "CALL dolt_reset('--hard', 'HEAD~1')")
+	node.Prune()
+	assert.Regexp(t, "^error 1213.*log that is gone", own.ask("COMMIT"))
+
+	own.must("BEGIN", "SELECT v FROM t WHERE id = 1 FOR UPDATE")
+	rival.must("UPDATE t SET v = 7 WHERE id = 2")
+	own.must("COMMIT")
+}
+
 // unsummarized is a voter whose summaries have fallen behind for good.
 type unsummarized struct{ repo.Sequencer }
 

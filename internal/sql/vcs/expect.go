@@ -60,8 +60,12 @@ func verdictOn(p *reflog.Proposal, checkedUpTo reflog.Position, err error) error
 	if !moved || !conflict.Forced || p.CheckedAt == checkedUpTo {
 		return err
 	}
+	return unseenReset(conflict.Ref)
+}
+
+func unseenReset(ref reflog.Ref) error {
 	const cause = " may have been changed and reset, in a part of the log that is gone"
-	return &table.ClashError{Clashes: []string{conflict.Ref.String() + cause}}
+	return &table.ClashError{Clashes: []string{ref.String() + cause}}
 }
 
 // conflictIn reports whether a proposal was refused because a ref was not as it expected.

@@ -101,7 +101,15 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 		return err
 	}
 	defer view.Release()
-	return t.checkBranches(ctx, view, branches)
+	if err := t.checkBranches(ctx, view, branches); err != nil {
+		return err
+	}
+	for _, c := range branches {
+		if c.rivals.unseenAfter() != 0 { // without an entry, the group cannot say whether the branch was forced
+			return unseenReset(c.Source.Ref)
+		}
+	}
+	return nil
 }
 
 // dependencies lists the branches whose writers could make the commit fail.
