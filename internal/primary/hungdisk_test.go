@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -72,6 +73,38 @@ func TestALargeWriteEndsWhoeverHasTheDiskThatHangs(t *testing.T) {
 	}
 }
 
+func TestASmallWriteIsRefusedOnlyIfItWouldWaitForTheDiskThatHangs(t *testing.T) {
+	for name, voters := range map[string]int{"alone": 1, "one of three": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, voters, nil)
+				leader, others := r.roles()
+				main := leader.create("main", small)
+				r.agree(main)
+				hung := append(others, leader)[0]
+				resume := r.hang(hung)
+				first := hung.set(main, r.graph.Tree(small))
+				time.Sleep(12 * time.Second)
+				began := time.Now()
+				second := hung.set(main, r.graph.Tree(small))
+				require.Less(t, time.Since(began), time.Second)
+				if voters == 1 {
+					require.ErrorIs(t, first, repo.ErrUnknownOutcome)
+					require.ErrorIs(t, second, repo.ErrUnavailable)
+					require.NotErrorIs(t, second, repo.ErrUnknownOutcome)
+				} else {
+					require.NoError(t, first)
+					require.NoError(t, second)
+				}
+				resume()
+				time.Sleep(time.Second)
+				hung.create("other", small)
+			})
+		})
+	}
+}
+
 func TestAnIdleLeaderWhoseDiskHangsGivesWay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -119,5 +152,21 @@ func TestAVoterWhoseDiskHangsStillGetsShortTurns(t *testing.T) {
 		require.False(t, parallel.IsClosed(answer.Lost))
 		time.Sleep(2 * time.Second)
 		require.True(t, parallel.IsClosed(answer.Lost))
+	})
+}
+
+func TestAStatementThatOnlyComputesKeepsItsTurnAtAVoterWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, nil)
+		_, holder, _, _ := r.lend()
+		r.hang(holder)
+		time.Sleep(time.Minute)
+		answer, err := sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		knownbug.Open(t, "long-statement-at-hung-voter-clashes", "it has lost its turn", func(t require.TestingT) {
+			require.False(t, parallel.IsClosed(answer.Lost), "it has lost its turn")
+		})
 	})
 }

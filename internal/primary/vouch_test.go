@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -208,4 +209,33 @@ func TestVotersThatWereStoppedForAnUpgradeDoNotWaitForFollowersThatTheyRefuse(t 
 			})
 		})
 	}
+}
+
+func TestAnOlderFollowerDoesNotVouchForASnapshotOfAStoppedVoter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, nil)
+		main, n := r.withAbsentFollower(), r.nodes[0]
+		require.NoError(t, n.store.Sync(t.Context()))
+		n.stop()
+		require.NoError(t, n.openStore().Close())
+		snapshot := n.copyDisk()
+		file, err := os.ReadFile(n.places.File)
+		require.NoError(t, err)
+		n.start()
+		n.edit(main, 1)
+		confirmed := n.store.Head().Position
+
+		r.cutPower(n)
+		require.NoError(t, os.WriteFile(n.places.File, file, 0o600))
+		n.restartFrom(snapshot)
+		time.Sleep(time.Minute)
+		require.Less(t, n.store.Head().Position, confirmed)
+		require.False(t, n.serves())
+		n.hearing.noteOlder(peer.Identity{Name: "replica-1"})
+		time.Sleep(time.Minute)
+		knownbug.Open(t, "older-follower-vouches-for-snapshot", "it serves an old state", func(t require.TestingT) {
+			require.False(t, n.serves(), "it serves an old state")
+		})
+	})
 }

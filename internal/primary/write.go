@@ -177,7 +177,22 @@ func (wr *writer) submitWrite(ctx context.Context, w *command.Write, inTurn orde
 // isGuest reports whether the leader makes a write for another voter.
 func isGuest(p *reflog.Proposal) bool { return p.Fencing.Ticket != reflog.Ticket{} }
 
+// checkDisk refuses a write that would only wait for this voter's hung disk, and end in doubt.
+func (wr *writer) checkDisk() error {
+	err, isNeeded := wr.store.Disk().Check(), false
+	if err != nil {
+		wr.seat.tell(func(core *consensus.Core) { isNeeded = core.GroupWaitsForDisk() })
+	}
+	if !isNeeded {
+		return nil
+	}
+	return fmt.Errorf("%w: on %s, %w", repo.ErrUnavailable, wr.name, err)
+}
+
 func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, inTurn order) (reflog.Position, error) {
+	if err := wr.checkDisk(); err != nil {
+		return 0, err
+	}
 	if err := wr.checkReach(ctx, w); err != nil {
 		return 0, err
 	}

@@ -16,4 +16,4 @@ Ending the hold of that voter's followers was weighed. It would have resynced fo
 
 **Test.** `TestADeleteMakesASnapshotWorthOneMoreTry` in `internal/primary/room`, and `TestAFullVoterAndItsOnlyFollowerRecoverOnceTheImportIsDeleted` in `test/faults`.
 
-**Cost.** A delete may cost a full voter one download in vain. The snapshot must fit beside its old data: it empties itself only if the history would fit too.
+**Cost.** A delete may cost a full voter one download in vain. The snapshot must fit beside its old data: it empties itself only if the history would fit too. That is [open](snapshot-must-fit-beside-old-data.md).

@@ -13,4 +13,4 @@
 
 **Test.** `TestNoCallWaitsForEverToSaveItsRoot`, in `internal/dolt/remote`.
 
-**Cost.** Such a node still cannot be cloned until its disk works. That would need the new roots kept in memory.
+**Cost.** Such a node still cannot be cloned until its disk works. That would need the new roots kept in memory. That is [open](hung-disk-refuses-dolt-clients.md).

@@ -13,4 +13,4 @@
 
 **Test.** `TestAVoterWhoseDiskHangsStillGetsShortTurns`, in `internal/primary`.
 
-**Cost.** The branch's other writers may wait those 3 s. A longer statement there can still lose each turn.
+**Cost.** The branch's other writers may wait those 3 s. A longer statement there can still lose each turn. That is [open](long-statement-at-hung-voter-clashes.md).

@@ -15,4 +15,4 @@ The refused follower's position would be better evidence. But it reports only af
 
 **Test.** `TestVotersThatWereStoppedForAnUpgradeDoNotWaitForFollowersThatTheyRefuse`, in `internal/primary`.
 
-**Cost.** If the disks of most voters are put back to a snapshot that was taken while they were stopped, and a follower of an older version then calls, the group serves before a witness has reported. The first follower that has more stops it.
+**Cost.** If the disks of most voters are put back to a snapshot that was taken while they were stopped, and a follower of an older version then calls, the group serves before a witness has reported. The first follower that has more stops it. That is [open](older-follower-vouches-for-snapshot.md).

@@ -127,6 +127,11 @@ func (c *Core) OthersCanElect() bool {
 	return able > len(voters)/2
 }
 
+// GroupWaitsForDisk reports whether no entry can be confirmed until this voter's stalled disk ends a write of its log.
+func (c *Core) GroupWaitsForDisk() bool {
+	return c.disk.hangs(stallTicks, c.now) && !c.OthersCanElect()
+}
+
 // outpaced reports whether the leader's state machine is stuck, and another's is not. A command that is slow on every
 // voter is no reason to hand over. A voter that sends no pulses is taken to be ahead.
 func (c *Core) outpaced() bool {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // The source's size includes its garbage, so a copy may fit long before that would.
@@ -48,5 +50,32 @@ func TestADeleteMakesASnapshotWorthOneMoreTry(t *testing.T) {
 		}
 		require.Greater(t, tries, 1)
 		require.Less(t, tries, 15, "a stream of deletes has it download without pause")
+	})
+}
+
+// The leader has deleted nearly all of its data, so a snapshot would fit in the small voter's disk if that were empty.
+func TestAFullVoterEmptiesItselfForASnapshotWithoutTheHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		emptiesItself := func(withHistory int64) bool {
+			w, f := NewWatch("v2"), factsOf(3)
+			f.Current, f.Last = false, consensus.Point{Term: 1, Index: 10}
+			saved := consensus.LogEnd{Group: f.Group, Last: consensus.Point{Term: 1, Index: 20}}
+			for range 3600 {
+				time.Sleep(time.Second)
+				w.Note("v0", Report{Used: withHistory, Dropped: 11, Saved: saved})
+				w.Note("v1", Report{Used: withHistory, Dropped: 11, Saved: saved})
+				w.Note("v2", Report{Used: 200, Capacity: 200})
+				_ = w.Copying.Run("v0", func() error { return syscall.ENOSPC })
+				if w.isCramped(f) {
+					return true
+				}
+			}
+			return false
+		}
+		require.True(t, emptiesItself(150))
+		empties := emptiesItself(900)
+		knownbug.Open(t, "snapshot-must-fit-beside-old-data", "it stays full", func(t require.TestingT) {
+			require.True(t, empties, "it stays full")
+		})
 	})
 }
