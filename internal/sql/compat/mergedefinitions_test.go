@@ -224,3 +224,36 @@ func TestACheckAndAFormulaSeeADocumentAsItIsStored(t *testing.T) {
 	assert.Contains(t, conn.Ask("INSERT INTO u VALUES (1, JSON_OBJECT('p', 19.99))"), "error 3819")
 	assert.Contains(t, conn.Ask("UPDATE u SET d = JSON_OBJECT('p', 19.99)"), "error 3819")
 }
+
+func TestAReferenceDoesNotCrossAKeyThatPointsElsewhere(t *testing.T) {
+	server := compattest.Ours(t)
+	base := steps("CREATE TABLE p (id INT PRIMARY KEY, code INT UNIQUE)", "INSERT INTO p VALUES (1, 2), (2, 1)",
+		"CREATE TABLE t (id INT PRIMARY KEY, p INT, a INT, CONSTRAINT fk FOREIGN KEY (p) REFERENCES p (id))", "INSERT INTO t VALUES (1, 1, 0)")
+	pointed := func(at string, change ...string) []string {
+		return slices.Concat(steps(alter("DROP FOREIGN KEY fk")), change, steps(alter("ADD CONSTRAINT later FOREIGN KEY (p) REFERENCES "+at)))
+	}
+	const added, mend = "INSERT INTO t VALUES (2, 1, 0)", "UPDATE t SET p = 3 - p"
+	for _, moved := range [][]string{
+		pointed("p (code)", mend),
+		pointed("p (id)", "ALTER TABLE p RENAME COLUMN id TO old", "ALTER TABLE p RENAME COLUMN code TO id", mend),
+		pointed("q (id)", "CREATE TABLE q (id INT PRIMARY KEY)", "INSERT INTO q VALUES (1), (2)", "DROP TABLE p", mend),
+	} {
+		forked{one: moved, other: steps(added), clash: "is not seen to have as it was"}.check(t, server, base...)
+		forked{one: moved, other: steps("UPDATE t SET a = 7", "INSERT INTO t VALUES (2, NULL, 0)"), rows: "1,2,7; 2,NULL,0"}.check(t, server, base...)
+		forked{one: moved, other: append(slices.Clone(moved), added), rows: "1,2,0; 2,1,0"}.check(t, server, base...)
+		migratedAndEdited(t, server, base, moved, added).Must(t, "CALL dolt_merge('edit', '--theirs=t')")
+	}
+	for _, same := range [][]string{
+		pointed("p (id)"), pointed("q (id)", "RENAME TABLE p TO q"), pointed("p (k)", "ALTER TABLE p RENAME COLUMN id TO k"),
+		pointed("p (id)", "ALTER TABLE p MODIFY id BIGINT", alter("MODIFY p BIGINT")),
+	} {
+		forked{one: same, other: steps(added), rows: "1,1,0; 2,1,0"}.check(t, server, base...)
+	}
+}
+
+func TestAnyTypeMayDefaultToTheClockInBrackets(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY)", alter("ADD a DATE DEFAULT (CURRENT_TIMESTAMP(6)) NOT NULL"), alter("ADD b DATE DEFAULT (now())"),
+		alter("ADD c VARCHAR(30) DEFAULT (CURRENT_TIMESTAMP)"), "INSERT INTO t (id) VALUES (1)")
+	assert.Equal(t, "1,1,1", conn.Ask("SELECT COUNT(a), COUNT(b), COUNT(c) FROM t"))
+}

@@ -3,15 +3,14 @@ package table
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -58,27 +57,15 @@ func faultsOf(l *layout.Layout) (faults []fault) {
 	return faults
 }
 
-var clock = regexp.MustCompile(`(?i)^(?:current_timestamp|now)(?:\((\d*)\))?$`)
-
-// suitsClock takes a default or an ON UPDATE. The clock must have just the digits of the column.
-func suitsClock(expression string, typ sql.Type) bool {
-	match := clock.FindStringSubmatch(expression)
-	if match == nil {
-		return true
-	}
-	return (types.IsDatetimeType(typ) || types.IsTimestampType(typ)) &&
-		cmp.Or(match[1], "0") == strconv.Itoa(typ.(sql.DatetimeType).Precision())
-}
-
 func columnFault(c *layout.Column) (rule string, _ error) {
 	switch typ := c.Codec.Type; {
 	case c.AutoIncrement && !types.IsInteger(typ):
 		return "counter's type", sql.ErrInvalidColumnSpecifier.New(c.Name)
 	case c.AutoIncrement && c.Default != "" && c.Default != "NULL":
 		return "counter's default", sql.ErrInvalidColumnDefaultValue.New(c.Name)
-	case !c.Generated && c.Default != "" && !suitsClock(c.Default, typ):
+	case !c.Generated && !coerce.SuitsClock(coerce.DeclaredDefault(c.Default, typ), typ):
 		return "default", sql.ErrInvalidColumnDefaultValue.New(c.Name)
-	case c.OnUpdate != "" && (c.Generated || !suitsClock(c.OnUpdate, typ)):
+	case c.OnUpdate != "" && (c.Generated || !coerce.SuitsClock(c.OnUpdate, typ)):
 		return "on update", sql.ErrInvalidOnUpdate.New(c.Name)
 	}
 	return "", nil

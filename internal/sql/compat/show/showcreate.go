@@ -108,7 +108,7 @@ func (f TableFormatter) GenerateCreateTableColumnDefinition(
 	column *sql.Column, value, onUpdate string, collation sql.CollationID,
 ) string {
 	start := f.QuoteIdentifier(column.Name) + " " + column.Type.String()
-	return strings.Replace(f.columnDefinition(column, value, onUpdate, collation), start,
+	return strings.Replace(f.columnDefinition(column, coerce.DeclaredDefault(value, column.Type), onUpdate, collation), start,
 		start+string(coerce.BoundsOf(column)), 1)
 }
 

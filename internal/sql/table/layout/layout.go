@@ -255,7 +255,7 @@ func (l *Layout) Schema(database, table string) sql.Schema {
 		if c.Generated {
 			columns[i].Generated = unresolved(c.Default)
 		} else {
-			columns[i].Default = unresolved(c.Default)
+			columns[i].Default = unresolved(coerce.DeclaredDefault(c.Default, c.Codec.Type))
 		}
 		if c.AutoIncrement {
 			columns[i].Extra = "auto_increment"

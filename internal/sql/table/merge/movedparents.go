@@ -35,13 +35,16 @@ type movedParent struct {
 // refuseMovedParents takes a key of the result. A side that wins the child by its name keeps its references all the same.
 func (m *merger) refuseMovedParents(ctx *sql.Context, l *table.Link) (err error) {
 	ours, theirs := branch{Ours, m.ours, m.branches.ToOurs}, branch{Theirs, m.theirs, m.branches.ToTheirs}
-	if l.Parent.Table != nil && m.branches.ByUs.Reshape() {
+	if l.Parent.Table == nil {
+		return nil
+	}
+	if m.branches.ByUs.Reshape() {
 		err = m.refuseMovedBy(ctx, l, ours, theirs)
 	}
-	if l.Parent.Table != nil && m.branches.ByThem.Reshape() && err == nil {
+	if m.branches.ByThem.Reshape() && err == nil {
 		err = m.refuseMovedBy(ctx, l, theirs, ours)
 	}
-	return err
+	return cmp.Or(err, m.refuseRepointedBy(ctx, l, ours, theirs), m.refuseRepointedBy(ctx, l, theirs, ours))
 }
 
 // onBase gives the base's table that one of a side continues, or whose name it has taken.
