@@ -13,4 +13,4 @@ Behind it lay an older bug: the engine prints such a default without its bracket
 
 **Fix.** The stored text stays Dolt's. It gets its brackets back wherever it is declared to the engine, shown or judged.
 
-**Test.** `TestAnyTypeMayDefaultToTheClockInBrackets` in `internal/sql/compat`.
+**Test.** `TestAnyTypeMayDefaultToTheClockInBrackets` in `internal/sql/compat`. One case of the engine's own suite expected the definition that does not load, and now expects the brackets.

@@ -306,3 +306,13 @@ func TestARowRefersToItselfUnderItsCollation(t *testing.T) {
 		failingWrite("INSERT INTO t VALUES ('a', 'b ')", "1452"),
 	)
 }
+
+func TestAJoinedUpdateMayCompareWhatAnIndexComputes(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE u (id INT PRIMARY KEY, n VARCHAR(20), c INT)", "INSERT INTO u VALUES (1, 'a', 0), (2, 'b', 0)",
+		"CREATE TABLE o (id INT PRIMARY KEY, n VARCHAR(20), c INT, KEY ((LOWER(n))))", "INSERT INTO o VALUES (1, 'A', 0), (2, 'c', 0)",
+	},
+		afterWrites("SELECT c FROM u ORDER BY id", "1; 0", "UPDATE u JOIN o ON LOWER(o.n) = LOWER(u.n) SET u.c = 1"),
+		afterWrites("SELECT c FROM o ORDER BY id", "1; 0", "UPDATE u JOIN o ON LOWER(o.n) = LOWER(u.n) SET o.c = 1"),
+	)
+}

@@ -78,6 +78,9 @@ func init() {
 		if test.SelectQuery == "SHOW CREATE TABLE floattypedefs" { // whose places are kept
 			test.ExpectedSelect[0][1] = strings.NewReplacer("`b` float", "`b` float(10,2)", "double", "double(10,2)").
 				Replace(test.ExpectedSelect[0][1].(string))
+		} else if test.SelectQuery == "SHOW CREATE TABLE td" { // which neither MySQL nor the engine would load without the brackets
+			test.ExpectedSelect[0][1] = strings.Replace(test.ExpectedSelect[0][1].(string),
+				"bigint DEFAULT CURRENT_TIMESTAMP", "bigint DEFAULT (CURRENT_TIMESTAMP)", 1)
 		}
 	}
 	// This works here: see TestAJoinedUpdateAppliesEachTablesOwnRules.

@@ -346,6 +346,9 @@ func isColumn(ctx *sql.Context, table *plan.ResolvedTable, name string, e sql.Ex
 	})
 	indexed := virtual.Projections[position]
 	if generated, ok := indexed.(*sql.ColumnDefaultValue); ok {
+		if generated == nil { // the tables of an UPDATE are given none
+			return false
+		}
 		indexed = generated.Expr
 	}
 	both, _, err := bare.InEach(ctx, []sql.Expression{indexed, e})
