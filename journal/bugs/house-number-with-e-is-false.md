@@ -9,6 +9,6 @@
 
 **Cause.** Comparisons had been given MySQL's reading of a text as a number. Conditions kept the engine's, which gives 0 for a prefix that Go cannot parse.
 
-**Fix.** A text that is a condition is cast as it is in a comparison. The keys of virtual columns keep Dolt's reading.
+**Fix.** A text that is a condition is cast as it is in a comparison. The keys of virtual columns keep Dolt's reading. A literal such as `x'01'`, which was false too, is its number.
 
 **Test.** `TestATextIsTrueIfItsNumberIsNotZero` in `internal/sql/compat`.

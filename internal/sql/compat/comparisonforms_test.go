@@ -178,6 +178,7 @@ func TestATextIsTrueIfItsNumberIsNotZero(t *testing.T) {
 	for _, condition := range []string{
 		"nr", "nr IS TRUE", "NOT (nr IS FALSE)", "nr AND id", "nr OR id = 0", "nr XOR id = 0", "IF(nr, 1, 0)", "CASE WHEN nr THEN 1 END",
 		"id = 1 AND (id = 0 OR '12E')", "id = 1 OR NOT '12E'",
+		"id = IF(x'01', 1, 0)", "id = (x'01' IS TRUE)", "id = (0x01 XOR 0)", "id = CASE WHEN 0x41 THEN 1 END", "id = (SELECT 1 FROM dual WHERE x'01')",
 	} {
 		cases = append(cases, compattest.Case{Query: "SELECT GROUP_CONCAT(id) FROM houses WHERE " + condition, Want: "1"})
 	}

@@ -42,19 +42,30 @@ func markComparedHex(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		n.Left, n.Right = functions.HexAsNumber(n.Left), functions.HexAsNumber(n.Right)
 	case *sqlparser.OrExpr:
 		n.Left, n.Right = functions.HexAsNumber(n.Left), functions.HexAsNumber(n.Right)
+	case *sqlparser.XorExpr:
+		n.Left, n.Right = functions.HexAsNumber(n.Left), functions.HexAsNumber(n.Right)
 	case *sqlparser.NotExpr:
+		n.Expr = functions.HexAsNumber(n.Expr)
+	case *sqlparser.IsExpr:
+		n.Expr = functions.HexAsNumber(n.Expr)
+	case *sqlparser.Where:
 		n.Expr = functions.HexAsNumber(n.Expr)
 	case *sqlparser.RangeCond:
 		operands = append(operands, &n.Left, &n.From, &n.To)
 	case *sqlparser.CaseExpr:
 		operands = append(operands, &n.Expr)
 		for _, when := range n.Whens {
+			if n.Expr == nil {
+				when.Cond = functions.HexAsNumber(when.Cond)
+			}
 			operands = append(operands, &when.Cond)
 		}
 	case *sqlparser.FuncExpr:
-		for _, argument := range n.Exprs {
+		for i, argument := range n.Exprs {
 			if aliased, ok := argument.(*sqlparser.AliasedExpr); ok && n.Name.Lowered() == "nullif" {
 				operands = append(operands, &aliased.Expr)
+			} else if ok && i == 0 && n.Name.Lowered() == "if" {
+				aliased.Expr = functions.HexAsNumber(aliased.Expr)
 			}
 		}
 	}
