@@ -11,7 +11,9 @@ import (
 
 var clock = regexp.MustCompile(`(?i)^(?:current_timestamp|now)(?:\((\d*)\))?$`)
 
-func takesBareClock(typ sql.Type) bool { return types.IsDatetimeType(typ) || types.IsTimestampType(typ) }
+func takesBareClock(typ sql.Type) bool {
+	return types.IsDatetimeType(typ) || types.IsTimestampType(typ)
+}
 
 // SuitsClock takes a default or an ON UPDATE. The bare clock must have just the digits of the column.
 func SuitsClock(expression string, typ sql.Type) bool {

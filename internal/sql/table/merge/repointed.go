@@ -92,7 +92,9 @@ func (m *merger) refuseRepointedBy(ctx *sql.Context, l *table.Link, mover, keepe
 	}
 	for _, was := range onBase {
 		isOfChild := func(own continuedLink) bool { return own.child.is(was.Child.Name, was.Child.Columns) }
-		continues := func(own continuedLink) bool { return isOfChild(own) && own.parent.is(was.Parent.Name, was.Parent.Columns) }
+		continues := func(own continuedLink) bool {
+			return isOfChild(own) && own.parent.is(was.Parent.Name, was.Parent.Columns)
+		}
 		keeps := slices.IndexFunc(kept, continues)
 		if keeps >= 0 && isOfChild(moved[at]) && !slices.ContainsFunc(moved, continues) && !moved[at].parent.replaces(was.Parent) {
 			return (&movedParent{merger: m}).refuseNewReferences(ctx, l, keeper.side, kept[keeps].Link, onBase)
