@@ -14,4 +14,4 @@ columns that have exchanged names.
 
 **Test.** Cases of `TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem` in `test/operations`, seen to fail.
 
-**Cost.** If the types differ, any edit of the same row counts. An edit that `--column` moves between two columns that both still exist is missed.
+**Cost.** If the types differ, any edit of the same row counts. An edit that `--column` moves between two columns that both still exist has [its own page](undo-by-misses-moved-edit.md).

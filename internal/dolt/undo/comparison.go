@@ -111,7 +111,8 @@ func (c comparison) table(ctx context.Context, was, is version) error {
 			v.found(edit{kind: addsDefinition, value: part})
 		}
 	}
-	if was.table.Schema != is.table.Schema {
+	keepsSchema := was.table.Schema == is.table.Schema
+	if !keepsSchema {
 		v.found(edit{kind: addsDefinition, value: string(is.table.Schema[:])})
 	}
 	rows, err := c.changedRows(ctx, [2]serial.Table{was.table, is.table}, v)
@@ -129,7 +130,7 @@ func (c comparison) table(ctx context.Context, was, is version) error {
 				}
 				isSet := !bytes.Equal(old, after.Field(i)) || before == nil && v.wantsNulls
 				if isSet && (before != nil || !is.shape.fields[i].isCount) {
-					v.found(edit{kind: setsField, key: key, field: i, value: string(after.Field(i))})
+					v.found(edit{kind: setsField, key: key, field: i, value: string(after.Field(i)), keepsSchema: keepsSchema})
 					added.value = "with fields"
 				}
 			}

@@ -27,6 +27,8 @@ type edit struct {
 	// field counts in the shape of its table.
 	field int
 	value string
+	// keepsSchema is for setsField, and says that the step has changed only the table's rows.
+	keepsSchema bool
 }
 
 type editKind uint8
@@ -230,6 +232,14 @@ func (known edits) recurIn(ctx context.Context, source tree.Source, others ...st
 				for _, column := range sources[e.field] {
 					m.column = column.name
 					check(column.differs(field.form) || field.mergesInParts())
+				}
+				// Between two shapes, a merge can be told to carry a column's values into any other, though both remain.
+				if hasOtherFields && e.keepsSchema && !anyKey {
+					isNew := table.columns.find(field.name, field.tag) == nil
+					for _, column := range table.columns.byName {
+						m.column = column.name
+						check(isNew && column.differs(field.form))
+					}
 				}
 			case addsRow: // which has no other mark if it has no fields, or if its columns are gone
 				m.value = ""
