@@ -88,4 +88,4 @@ passed over. A table that has another name on some branch draws from the counter
   about once in a million. After a promotion, or once 4,096 other counters have reserved since, a
   counter goes on from its ceiling. A value can return only if a promotion loses the raising of the ceiling above it.
 - The log keeps the last 16 names under which a table has generated values. A new table counts from 1 once no branch has any of those.
-- If a branch gives a table the name of another that was created under the same name, and is then reset, values that it generated can come again.
+- If a branch gives a table the name of another that was created under the same name, and is then reset, values that it generated [can come again](bugs/undone-swap-of-twins-repeats-keys.md).

@@ -59,6 +59,7 @@ Three runs each, alternating, on three shared cores:
 - If both sides have lost and gained alike, the table clashes where just one has the new column's first value.
 - In `--column=TABLE.OLD=NEW`, `OLD` is the name before one side changed the columns, and `NEW` the name after; a revert goes from the later name to the earlier.
   Put a name that has a dot or `=` in backticks. The flag holds for one call, with one revision or range, and fails if there is nothing to pair. The preview does not take it.
+- A step that [trims or pads](bugs/padded-step-is-skipped.md) makes the column another, unless the last type does that too.
 - No flag carries an `ENUM` or `SET` into a number, which would give its place. Run that migration on both sides.
 - If both sides have loaded the table anew under other keys, a row that only one of them loaded counts as new, though the other may have deleted it.
 - A commit of Dolt's or of an earlier release may stand for several steps. [Some such commits](../docs/known-issues.md) look like an `UPDATE` or a widening.

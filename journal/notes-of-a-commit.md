@@ -51,7 +51,7 @@ publications, picks and diffs. Each side is followed from there as usual, with w
 that was paired with the source's new namesake. One random history in 2,400 showed it. Of the test's 60, five fail on the code before all this.
 
 Five more in 6,000 came of the rule that columns which both sides have added under one name are one. For a pick they must now have begun with the same
-default too. Two that are added apart with one name and one default still count as one.
+default too. Two that are added apart with one name and one default [still count as one](bugs/pick-joins-columns-added-apart.md).
 
 ## Corner cases
 

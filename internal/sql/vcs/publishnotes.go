@@ -27,7 +27,7 @@ func (p publishing) notesSinceHead(ctx *sql.Context, root *table.Root, addr chun
 		return n, err
 	}
 	n, err := p.m.notesFor(ctx, folding{base: p.head, ours: p.head, theirs: p.source.Commit, root: addr})
-	n.origins = slices.DeleteFunc(n.origins, merge.Origin.IsPassingName)
+	n.origins = slices.DeleteFunc(n.origins, func(o merge.Origin) bool { return o.IsPassingName() || o.IsRespelt })
 	for i := range n.origins {
 		if n.origins[i].Kind == merge.Began {
 			n.origins[i].Text = merge.UnknownStart

@@ -22,7 +22,9 @@ type Origin struct {
 	Kind          OriginKind
 	Table, Column string
 	Text          string
-	life          *columnLife
+	// IsRespelt goes with Began, and says that Text is the number that the column has for its default now. It is not stored.
+	IsRespelt bool
+	life      *columnLife
 }
 
 // OriginKind says what an Origin tells.
@@ -251,7 +253,7 @@ func (t *broughtTable) columnOrigins() (origins []Origin) {
 	for i := range t.Layout.Columns {
 		column := &t.Layout.Columns[i]
 		say := func(kind OriginKind, text string, life *columnLife) {
-			origins = append(origins, Origin{kind, t.name, column.Name, text, life})
+			origins = append(origins, Origin{Kind: kind, Table: t.name, Column: column.Name, Text: text, life: life})
 		}
 		source, theirs := old.ColumnByTag(column.Tag), t.theirs.Layout.ColumnByTag(column.Tag)
 		if theirs >= 0 && (takesTheirs || source < 0 || slices.Contains(t.byThem.replaced, theirs)) {
@@ -269,6 +271,7 @@ func (t *broughtTable) columnOrigins() (origins []Origin) {
 			life := &t.byThem.columns[theirs]
 			if life.start != firstValueOf(column) {
 				say(Began, life.start, nil)
+				origins[len(origins)-1].IsRespelt = isSameNumber(life.start, column)
 			}
 			for _, name := range life.names[:len(life.names)-1] {
 				say(WasCalled, name, nil)

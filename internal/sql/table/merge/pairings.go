@@ -218,6 +218,10 @@ func (t *trio) adviceFor(old *layout.Column, k *kinship, side *layout.Layout) st
 	offer(k.gained(side)...)
 	offers = append(offers, Pairing{t.nameInFlags, old.Name, ""}.String()+" if it is gone")
 	offer(slices.DeleteFunc(table.AllColumns(side), func(at int) bool { return side.Columns[at].Place.InKey })...)
+	if at := side.ColumnByName(old.Name); slices.Contains(k.replaced, at) && !k.takesValuesOf(old, side, at) {
+		return " (no flag carries its values into the new " + old.Name + ", so run that migration on both sides; or give " +
+			strings.Join(offers, ", or ") + ")"
+	}
 	return " (give " + strings.Join(offers, ", or ") + "; or run that migration on both sides)"
 }
 

@@ -1,11 +1,14 @@
 package merge
 
 import (
+	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -50,17 +53,27 @@ func effectOf(was, is *layout.Column) effect {
 
 func mayChangeValues(was, is *layout.Column) bool { return effectOf(was, is) == mayChange }
 
+// paddingOf gives CHAR for a step that trims values, BINARY for one that pads them, and otherwise NULL.
+func paddingOf(from, to sql.Type) query.Type {
+	if kind := to.Type(); kind == sqltypes.Binary || kind == sqltypes.Char && from.Type() != kind && types.IsText(from) {
+		return kind
+	}
+	return sqltypes.Null
+}
+
 // retyping is a change of a column's type that may leave a trace.
 type retyping struct {
 	from, to string
 	effect   effect
+	// padding is as paddingOf gives it.
+	padding query.Type
 	// mayBeSeveral is as in Leg.
 	mayBeSeveral bool
 }
 
 // retype takes the column before and after a leg.
 func (c *columnLife) retype(was, is *layout.Column, leg Leg) {
-	step := retyping{was.SQLType, is.SQLType, effectOf(was, is), leg.MayBeSeveral}
+	step := retyping{was.SQLType, is.SQLType, effectOf(was, is), paddingOf(was.Codec.Type, is.Codec.Type), leg.MayBeSeveral}
 	if step.effect == keepsSpelling || is.Generated {
 		return
 	} else if step.effect == mayChange && c.born && !carriesStart(c.start, was.Codec.Type, is.Codec.Type) {
@@ -79,11 +92,22 @@ func carriesStart(start string, from, to sql.Type) bool {
 		start != "" && (types.IsInteger(from) || types.IsTextOnly(from)) && !coerce.IsMember(to)
 }
 
+// isSameNumber reports whether a first default is that of a numeric column, but for its scale.
+func isSameNumber(start string, column *layout.Column) bool {
+	first, isFirstNumber := new(big.Rat).SetString(strings.Trim(start, "'"))
+	last, isLastNumber := new(big.Rat).SetString(strings.Trim(column.Default, "'"))
+	return types.IsNumber(column.Codec.Type) && isFirstNumber && isLastNumber && first.Cmp(last) == 0
+}
+
 // isRoundabout takes one column on the way to a base, and on that to a side. Steps that both ways took alike do not count.
-func isRoundabout(was, is *columnLife) bool {
+// One that trims or pads is enough, if the side's last type does neither.
+func isRoundabout(was, is *columnLife, last sql.Type) bool {
 	behind, ahead := was.retypings, is.retypings
 	for len(behind) > 0 && len(ahead) > 0 && behind[0].to == ahead[0].to {
 		behind, ahead = behind[1:], ahead[1:]
+	}
+	if slices.ContainsFunc(ahead, func(s retyping) bool { return s.padding != sqltypes.Null && s.padding != last.Type() }) {
+		return true
 	}
 	steps := slices.Concat(behind, ahead)
 	return slices.ContainsFunc(steps, func(s retyping) bool { return s.effect == mayChange && (s.mayBeSeveral || len(steps) > 1) })
@@ -105,7 +129,7 @@ func (l *Lineage) relateForMerge(ctx *sql.Context, store table.Store, base, side
 	k.replaced = nil
 	for at, source := range k.sources {
 		if source >= 0 && !side.Layout.Columns[at].Generated &&
-			(slices.Contains(namesakes, at) || isRoundabout(&k.baseColumns[source], &k.columns[at])) {
+			(slices.Contains(namesakes, at) || isRoundabout(&k.baseColumns[source], &k.columns[at], side.Layout.Columns[at].Codec.Type)) {
 			k.sources[at], k.replaced = -1, append(k.replaced, at)
 		}
 	}
