@@ -37,19 +37,13 @@ These come from independent, model-run tests of the fixes.
 - Equal tables without a key clash if their migration both deleted and edited rows.
 - A merge across four of Dolt's reverts of an empty column's drop takes 0.8 s on a long history, where it took under 0.05 s. Each reads the past again.
 - `TestLossyStorm` broke "available" once in nine runs, on overloaded cores. Two followers waited 10 s for a new leader's chunks. Eight runs since have passed, four of them on busy cores. It was not traced.
-- An only primary with old damage in its log exits at `gc --full`, or when a new node copies that log. 49fb151c does so too.
 - `dolt clone --single-branch` from a served directory that was still filling in fails if any other branch lacks its commit.
-- `verify --data` cannot check a backup on a read-only mount. That was seen once.
-- A follower whose only upstream is a full voter holds the floor, so that voter's copy does not fit. Both were still stale after 75 s.
-- In a latin1 database, a `LOAD DATA` that compares a field with a session's variable gets error 1267. MySQL and 49fb151c take it.
-- After a failed write and a restart, `seed` of a relay failed with an I/O error in a `.log` file, although `verify` passed. That was in 1 of 30 rounds, and was not traced.
 - `seed a/b/c` exits with 1, although the copy is there, if the node had to make the parents and the command may not read them.
-- The search for a backfill costs rows times dropped times kept columns: 7 to 8 s for 1,000 rows, with 100 of 300 columns dropped.
 - In a table without a key, a lone `DROP` beside the other side's edits is refused as a change of the key or a type, which misleads. 62e3f35c does so too.
 - Failed syncs were tried only on ext4 with its journal.
 - `seed s3://` needs about 28 kB/s, since the node waits ten minutes for each part of 16 MiB to be passed on. That was only read.
 - A `COMMIT` still walks the commits to its own tables if it or they changed over 4,096 rows, beyond about 100,000 other keys, or from before its first lock by a secondary index. See [the summaries](rows-that-were-changed-back.md#summaries).
-- Unlike MySQL 9.6, and not traced: a `SET` takes `',a'` in strict mode; `''` for a `TIME` is refused; an emoji for utf8mb3 is an error under `IGNORE` too; `'1.5x'` for an `INT` is error 1366 and not 1265; one upsert counted a changed row fewer, with equal rows.
+- Unlike MySQL 9.6, and not traced: `''` for a `TIME` is refused; an emoji for utf8mb3 is an error under `IGNORE` too; `'1.5x'` for an `INT` is error 1366 and not 1265; one upsert counted a changed row fewer, with equal rows.
 - The global lock of `mysqldump` and `mariadb-dump` has no workers, so it could cover nobody. That would spare an application of the same user, but goes by the program's name.
 - The newest commits by date still cost a walk over those of Dolt and of earlier releases, and blame is linear in the commits. See [long histories](long-histories.md).
 - A follower cannot rename or bring back a table whose rows already break a check, as a mirror's may. The voter takes them for new rows.
@@ -59,12 +53,19 @@ These come from independent, model-run tests of the fixes.
 - `TestSiblingsShareShortShipmentsAndLeaveNoDeliveryOpen` counted 5.06 copies against a limit of 4, once, under the race detector on crowded cores. That was not traced.
 - The storm with 240 replicas [has not run on cores that suffice](the-brief-at-its-size.md#on-one-machine). Relays have no rule for [when all are slow](when-all-are-slow.md). A big commit still waits for a slow leader's disk, and a change of members syncs while it is applied.
 - Merges are still refused across a copy that is swapped in, and where each side dropped another column. See [both sides migrate](both-sides-migrate.md#what-is-left).
-- The preview of a merge does not show that both sides changed the database's collation. That was only read. `NULL` for a required geometry is error 1048, and 3673 in MySQL.
+- `NULL` for a required geometry is error 1048, and 3673 in MySQL.
 - `TestRandomMergesPicksAndRevertsGiveTheModelsRowsOrClash` failed once, and its output was lost. It took a hash with the word "error" for an error, which is mended. 3,600 seeds have passed since.
 - The lag that a node reports is wrong by half of the difference on a link that is slower one way, and a relay could falsify it for the nodes below.
 - The image and the unit have only been [imitated with mounts](unreleased/6692ce9a/bootstrap.md), and not run under a container engine or systemd.
 - The voters could judge a rule of [expiry](unreleased/6692ce9a/expiry.md) at a delete's entry, and carry its times through a promotion. Under a rule for a whole database, a former default branch expires.
 - `gc --full` moves a pack's records in the order of their addresses. On data larger than memory, neither that nor a later scan was timed.
+- In storms with overlapping faults, eight writes at followers were slow or refused, and two autocommit statements got error 1213. Once, sound nodes' writers waited 5 to 13 s after the leader's disk froze. None was traced.
+- The benchmark sends a failed changeset again, and ends with error 1062 if the first try had landed. Three long runs at a `memory_limit` of 512 MiB ended so, or with error 3170 in `CREATE SPATIAL INDEX`.
+- A `DROP DATABASE` of far more than 300,000 branches may end a node with a small `memory_limit`. That was only read.
+- A parent that is emptied and filled again in another order gives a branch's new child another parent, since that looks like an `UPDATE`.
+- `seed` reports the damage in an only primary's log, but the node gives that part up only after another read, such as `verify`.
+- Two `ADD COLUMN ... FIRST` in Dolt once gave "malformed row data", and a table with a `POINT` as its primary key could not be read. An emptied voter answers error 1045 while it copies. None was traced.
+- `gc --full` writes the Raft log's entries twice, outside its count of room. That was only read.
 
 ## Leads for speed
 

@@ -1376,6 +1376,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A commit across a promotion never ends](commit-across-promotion-stops-branch.md) |
 | 1 | fixed | [Each transaction of 200 rows leaves its edits in memory](committed-edits-stay-in-memory.md) |
 | 1 | fixed | [A grant opens a branch of that name that was deleted or reset before it](deleted-publication-stays-readable.md) |
+| 1 | fixed | [Ten distances to one large polygon end a node](distance-to-coast-kills-node.md) |
+| 1 | open | [An earlier release's publication with a message of its own can hide a replaced column](earlier-publication-passes-for-squash.md) |
 | 1 | fixed | [After a release is edited, the next publication tells merges nothing](edited-release-loses-its-stamp.md) |
 | 1 | fixed | [`gc --full` fills the disk beside a backup or a reader, and writes stop](erasure-beside-backup-stops-writes.md) |
 | 1 | fixed | [A directory whose sync has failed is trusted at its next sync](failed-directory-sync-is-trusted.md) |
@@ -1398,19 +1400,24 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A merge skips the types that a column went through](merge-turns-members-into-places.md) |
 | 1 | fixed | [A merged row gets a migration's placeholder if the table was empty](merged-row-gets-placeholder.md) |
 | 1 | fixed | [A data directory that was just moved is lost in a power cut](moved-data-lost-in-power-cut.md) |
+| 1 | open | [A follower of an older protocol lets voters serve an old snapshot](older-follower-vouches-for-snapshot.md) |
 | 1 | fixed | [After an older tag is published, a value merges into an earlier column of its name](older-publication-takes-newer-value.md) |
 | 1 | fixed | [One idle transaction kills a primary](open-transaction-kills-primary.md) |
+| 1 | fixed | [A merged row skips a type that trims or pads](padded-step-is-skipped.md) |
 | 1 | fixed | [A cherry-pick into a branch of releases edits another row](pick-into-release-edits-other-row.md) |
+| 1 | open | [A cherry-pick takes two columns that were added apart for one](pick-joins-columns-added-apart.md) |
 | 1 | fixed | [A message that quotes the notes of a squash swaps the values of later merges](quoted-message-moves-values.md) |
 | 1 | fixed | [An edit lands in another row of a reload that renamed a column](reimport-under-new-heading-crosses-rows.md) |
 | 1 | fixed | [A publication to a branch of its source tells nothing of a replaced column](release-branch-hides-replaced-column.md) |
 | 1 | fixed | [Changes are lost or misdirected after a reload under other keys](reload-under-new-keys-loses-changes.md) |
 | 1 | fixed | [An edit lands in another row after a key was replaced by a copy](renumbered-key-takes-edit-of-other-row.md) |
+| 1 | fixed | [A new child gets another parent after its foreign key was pointed elsewhere](repointed-key-takes-new-child.md) |
 | 1 | fixed | [A reset hides a rival that is under way](reset-hides-rival-from-lock.md) |
 | 1 | fixed | [A procedure commits past another's change to a locked table](reset-passes-table-lock.md) |
 | 1 | fixed | [A message that begins like a revert's brings a dropped column back](revert-in-message-revives-column.md) |
 | 1 | fixed | [After a release is reverted, the next publication tells merges nothing](reverted-release-loses-its-stamp.md) |
 | 1 | fixed | [A table that is published again after a rollback takes values into the wrong columns](rollback-past-table-crosses-columns.md) |
+| 1 | fixed | [Slow readers of wide, empty rows end a node](sparse-rows-of-slow-clients-kill-node.md) |
 | 1 | fixed | [A voter whose disk works again dies out of memory](thawed-voter-runs-out-of-memory.md) |
 | 1 | fixed | [After a second import by GDAL, --theirs empties a row](theirs-after-import-empties-row.md) |
 | 1 | fixed | [A locking read AS OF a branch locks another at the same commit](twin-branch-takes-lock.md) |
@@ -1441,8 +1448,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [The text `'12E'` equals 12, and is false](house-number-with-e-is-false.md) |
 | 2 | fixed | [The house number `'12E'` is zero beside a number](house-number-with-e-is-zero.md) |
 | 2 | fixed | [A cold read never ends while the disk of its cache hangs](hung-cache-stops-cold-reads.md) |
+| 2 | fixed | [Dolt clients never get an answer from a node whose disk hangs](hung-disk-stops-dolt-clients.md) |
 | 2 | fixed | [A voter whose disk hangs stays in the balancer, and never ends a large write](hung-voter-swallows-large-writes.md) |
 | 2 | fixed | [The sessions of a lagging follower starve a branch](lagging-follower-starves-branch.md) |
+| 2 | fixed | [A lapsed turn on a quiet branch costs a write its own](lapsed-read-turn-drops-written-one.md) |
 | 2 | fixed | [Two transactions both hold a lock row that each adds and removes](lock-row-in-one-transaction.md) |
 | 2 | fixed | [A long message keeps a commit, and its branch, busy past the timeout](long-message-outlasts-timeout.md) |
 | 2 | fixed | [A lookup names a column with the comma before it](lookup-names-column-with-comma.md) |
@@ -1457,16 +1466,20 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A unique index without its `NULL`s stops the table that refers to it](pulled-unique-index-stops-child-table.md) |
 | 2 | fixed | [Pushes starve a long UPDATE, and all behind it](pushes-starve-update.md) |
 | 2 | fixed | [A formula that Dolt stored with its table's name stops the table](qualified-formula-stops-table.md) |
+| 2 | open | [Keys repeat if two branches create a table of one name at once](racing-create-drops-counter.md) |
 | 2 | fixed | [A table of Dolt's cannot be read after its rename](renamed-dolt-table-unreadable.md) |
 | 2 | fixed | [Keys are generated again after a rename is reset, reverted or pushed](reset-of-rename-repeats-keys.md) |
 | 2 | fixed | [The promotion of a relay that has just returned takes minutes](returned-relay-promotes-for-minutes.md) |
 | 2 | fixed | [A row subquery misses a date that its values find](row-subquery-misses-date.md) |
 | 2 | fixed | [A SET that turns autocommit off begins on an old view](set-begins-on-old-view.md) |
+| 2 | fixed | [Slow syncs fail a big UPDATE of a busy table](slow-syncs-fail-big-update.md) |
 | 2 | fixed | [A follower whose disk hangs keeps its turn](stuck-follower-keeps-turn.md) |
 | 2 | fixed | [An index on a tag is stored otherwise than Dolt stores it](tag-index-differs-from-dolts.md) |
 | 2 | fixed | [`undo --by` does not list a copy of a cleared cell beside a wider key](undo-by-misses-cleared-cell.md) |
 | 2 | fixed | [`undo --by` does not list a branch that took the edit into another column](undo-by-misses-copied-column.md) |
 | 2 | fixed | [`undo --by` does not list a branch that a first publication has made](undo-by-misses-first-publication.md) |
+| 2 | fixed | [`undo --by` misses an edit that was moved between two columns that remain](undo-by-misses-moved-edit.md) |
+| 2 | open | [Keys repeat after a swap of two tables that were created under one name is undone](undone-swap-of-twins-repeats-keys.md) |
 | 2 | fixed | [An upgrade of primaries in containers never ends](upgrade-of-containers-never-ends.md) |
 | 2 | fixed | [The migration of an index on a tag keeps the keys of deleted rows](upgraded-tag-index-keeps-ghosts.md) |
 | 2 | fixed | [`UPPER` turns Georgian into letters that no collation knows](upper-changes-georgian.md) |
@@ -1474,26 +1487,44 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A view that wins a merge gets the loser's mode](winning-view-takes-losers-mode.md) |
 | 2 | fixed | [A write before GET_LOCK keeps the old position](write-before-lock-reads-stale.md) |
 | 3 | open | [`ALTER TABLE` computes a formula over values for which a write is refused](alter-takes-formula-that-writes-refuse.md) |
+| 3 | fixed | [Amends of other branches fail a long transaction at a follower](amends-elsewhere-fail-long-transaction.md) |
+| 3 | open | [The lag misses its goal in a flood and after a region's outage](bad-days-miss-their-goals.md) |
 | 3 | fixed | [A blank text stops the writes that compare its column with a number](blank-text-stops-writes.md) |
 | 3 | open | [Bytes in a document have the wrong tag](blob-in-document-has-wrong-tag.md) |
 | 3 | fixed | [A check passes a document that it refuses once stored](check-passes-row-that-then-breaks-it.md) |
+| 3 | fixed | [A clash advises only the flag that loses the value](clash-advises-only-null.md) |
+| 3 | open | [Asking for one table's columns lists every database](columns-of-one-table-read-every-database.md) |
+| 3 | open | [`CREATE DATABASE` takes longer with each database that exists](create-database-is-quadratic.md) |
 | 3 | fixed | [The boxes of two crossing streets do not overlap](crossing-boxes-do-not-overlap.md) |
+| 3 | open | [The dashboard can blame a sound link, and has small faults](dashboard-misleads.md) |
+| 3 | fixed | [`ALTER TABLE` refuses a `DATE` that defaults to the clock](date-default-now-refused-by-alter.md) |
+| 3 | open | [A drop that an earlier release reverted stops merges until a flag is given](earlier-undone-drop-blocks-deletes.md) |
 | 3 | fixed | [An empty table shows its neighbour's row length](empty-table-shows-neighbours-row-length.md) |
+| 3 | open | [An erasure misses the folder of the Dolt server](erasure-misses-dolt-folder.md) |
 | 3 | fixed | [One lost leaf makes every `gc --full` fail](erasure-stops-at-lost-leaf.md) |
+| 3 | fixed | [A former leader's count of time lets the floor rise early](former-leader-ages-the-log.md) |
 | 3 | fixed | [A stored formula on a cascading key's column breaks the dump](formula-on-cascading-key-breaks-dump.md) |
 | 3 | fixed | [A full primary refuses the writes of an idle follower](full-voter-refuses-followers-writes.md) |
 | 3 | fixed | [The guard of memory leaves a commit's outcome unknown](guard-leaves-commit-in-doubt.md) |
 | 3 | fixed | [Tests of the heap depend on the tests before them](heap-tests-depend-on-earlier-ones.md) |
 | 3 | fixed | [A hidden branch fails a limited user's commit](hidden-branch-fails-commit.md) |
+| 3 | open | [A node whose disk hangs refuses Dolt clients](hung-disk-refuses-dolt-clients.md) |
+| 3 | fixed | [A spatial search waits 10 s for a disk that hangs](hung-disk-stops-spatial-search.md) |
+| 3 | fixed | [A hung disk at the first primary ends the named locks of all followers](hung-first-primary-ends-followers-locks.md) |
 | 3 | fixed | [A follower whose disk hangs keeps a named lock](hung-follower-keeps-named-lock.md) |
+| 3 | fixed | [A lone primary whose disk hangs takes writes, and leaves each in doubt](hung-lone-primary-takes-writes.md) |
 | 3 | fixed | [The status is healthy while no primary can write](hung-primary-has-no-problems.md) |
 | 3 | fixed | [A short statement at a voter whose disk hangs runs 64 times, and clashes](hung-voter-clashes-autocommit.md) |
 | 3 | fixed | [The status is healthy while the disk of a voter hangs](hung-voter-looks-healthy.md) |
 | 3 | fixed | [The turns of a voter whose disk hangs add up](hung-voters-turns-add-up.md) |
 | 3 | fixed | [A gateway that ignores ranges makes `restore` call a sound backup damaged](ignored-range-condemns-backup.md) |
 | 3 | fixed | [After a second import by GDAL, each change of a branch is refused](import-again-refuses-merges.md) |
+| 3 | fixed | [A joined `UPDATE` on an expression fails beside an index on one](joined-update-beside-expression-index-panics.md) |
 | 3 | fixed | [A killed lookup starts again in the planner](killed-lookup-starts-again.md) |
 | 3 | fixed | [A restore that is killed while it moves its files cannot go on](killed-restore-cannot-go-on.md) |
+| 3 | open | [In a latin1 database, `LOAD DATA` cannot compare a field with a variable](latin1-load-refuses-variable.md) |
+| 3 | fixed | [A transaction that only locks misses a commit that was reset and pruned](lock-misses-pruned-reset.md) |
+| 3 | open | [A statement of over 3 s on a busy row clashes at a voter whose disk hangs](long-statement-at-hung-voter-clashes.md) |
 | 3 | fixed | [A long write of wide rows is refused on an idle node](long-write-outgrows-memory.md) |
 | 3 | fixed | [A merge is quadratic in the number of columns](merge-is-quadratic-in-columns.md) |
 | 3 | fixed | [A merge computes a stored formula again in its own time zone](merge-recomputes-day-in-its-own-zone.md) |
@@ -1509,16 +1540,28 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A change of the default branch fails the writers of the old one](new-default-fails-writers.md) |
 | 3 | fixed | [A formula that overflows on a merged row makes the preview fail](overflowing-formula-fails-preview.md) |
 | 3 | fixed | [A delete passes over an edit that a publication has folded into a new column](publication-hides-edit-from-delete.md) |
+| 3 | fixed | [A delete clashes across a published new column whose type was corrected](published-correction-blocks-deletes.md) |
+| 3 | fixed | [`verify` on a read-only mount fails a backup that parity mends](read-only-verify-condemns-mendable-backup.md) |
 | 3 | fixed | [A relay never hears a voter again that was taken out of its `upstreams`](relay-goes-deaf-to-unlisted-voters.md) |
+| 3 | open | [After a burst, a relay packs it anew for each replica that returns](relay-repacks-burst-for-each-replica.md) |
+| 3 | open | [After a burst, a relay searches its log for bundles that it lacks](relay-rescans-log-after-burst.md) |
+| 3 | fixed | [A removed user keeps a named lock through a replica that has not heard of it](removed-user-keeps-distant-lock.md) |
 | 3 | fixed | [A rename merges away from a trigger](rename-merges-away-from-trigger.md) |
 | 3 | fixed | [A renamed table generates a key that it has on another branch](renamed-table-generates-taken-key.md) |
 | 3 | open | [`COUNT(1)` cannot be selected twice](repeated-count-is-refused.md) |
 | 3 | fixed | [An interrupted restore needs more room than a fresh one](resumed-restore-needs-more-room.md) |
 | 3 | fixed | [A restore by root that was killed and run again leaves the data to root](resumed-restore-stays-roots.md) |
+| 3 | open | [A rush of scattered updates takes more room on followers than on the primary](rush-inflates-followers.md) |
+| 3 | open | [A full replica cannot free a deleted import that scripts lean on](scripts-keep-deleted-import.md) |
 | 3 | fixed | [Any second index is called a duplicate](second-index-is-called-duplicate.md) |
 | 3 | fixed | [A seed fails once its path has about a million objects](seed-fails-among-a-million-objects.md) |
+| 3 | fixed | [A SET that reads data needs the primaries](set-at-follower-needs-primaries.md) |
 | 3 | fixed | [A `SET` takes an empty member that it lacks](set-takes-empty-member.md) |
+| 3 | open | [Replicas behind a courier load each version of a backlog whole](siblings-load-backlog-whole.md) |
+| 3 | fixed | [Relating a tile to an ocean with slanted islands outlasts the timeout](slanted-islands-outlast-timeout.md) |
+| 3 | open | [A full voter stays out if a snapshot fits only in place of its old data](snapshot-must-fit-beside-old-data.md) |
 | 3 | fixed | [A follower's commit waits for its stalled relay, and holds the turn](stalled-relay-keeps-turn.md) |
+| 3 | fixed | [A disk that is always slow counts as hung once a minute](steady-slow-disk-counts-as-hung.md) |
 | 3 | fixed | [A stopping node says that it has too many connections](stopping-node-says-too-many-connections.md) |
 | 3 | fixed | [Two branches generate one key after one has exchanged the names of two tables](swapped-tables-repeat-keys.md) |
 | 3 | open | [`information_schema` gives a `TEXT` a quarter of its length](text-length-is-a-quarter.md) |
@@ -1528,3 +1571,4 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`verify` reports lost data for much damaged garbage](verify-calls-much-garbage-lost.md) |
 | 3 | fixed | [`verify --data` fails on a read-only mount](verify-needs-to-write-backup.md) |
 | 3 | fixed | [A watched ref that is again as it was does not clash](watch-misses-branch-that-came-and-went.md) |
+| 3 | open | [A restarted replica that takes writes refuses `latest` reads until it reaches a primary](writing-replica-refuses-latest-reads.md) |
