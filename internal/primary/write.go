@@ -196,6 +196,9 @@ func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, inTurn o
 	if err := wr.checkReach(ctx, w); err != nil {
 		return 0, err
 	}
+	if err := wr.rehearse(w); err != nil {
+		return 0, err
+	}
 	data := w.Encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",

@@ -235,6 +235,9 @@ func (s *Store) Stats() Stats {
 	return stats
 }
 
+// IsDamaged reports whether Stats has Damage. It is cheap enough for each write.
+func (s *Store) IsDamaged() bool { return s.damage.Load() != nil }
+
 // noteDamage passes on an error from reading the refs, log or index, and remembers it if it is damage.
 func (s *Store) noteDamage(err error) error {
 	if err != nil && errors.Is(err, ErrCorrupt) {
