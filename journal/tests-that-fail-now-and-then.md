@@ -34,3 +34,9 @@ Each test had about the same time, so those that take over a second ran only 2 t
 - **Print both sides of each comparison.** Of the 3,244 comparisons in the datagrams' tests, only six still vary between runs. The nearest is 19 standard
   deviations from its limit.
 - **Put a sleep into the suspected gap,** with `go test -overlay`. That made a failure of one run in 100 certain.
+
+## A slow disk that outlasts the healing
+
+A soak of 1,818 runs found one new failure, in `TestSimulationWithSlowDisks` of `internal/primary/consensus` with `-seed 330954464 -seeds 1`. That seed is not among CI's.
+The simulation heals, waits 5 s, and then demands a write within 4 s. But healing does not end a slow disk, and both voters of two still took 3 s and 1 s for each sync.
+With the disks set right at the healing, the seed passes. So the test is at fault. It is not changed yet.

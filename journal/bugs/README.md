@@ -1467,6 +1467,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Pushes starve a long UPDATE, and all behind it](pushes-starve-update.md) |
 | 2 | fixed | [A formula that Dolt stored with its table's name stops the table](qualified-formula-stops-table.md) |
 | 2 | open | [Keys repeat if two branches create a table of one name at once](racing-create-drops-counter.md) |
+| 2 | open | [An only primary cannot go on, or be promoted, if a logged write reads refs that were damaged since](refs-damaged-under-a-logged-write.md) |
 | 2 | fixed | [A table of Dolt's cannot be read after its rename](renamed-dolt-table-unreadable.md) |
 | 2 | fixed | [Keys are generated again after a rename is reset, reverted or pushed](reset-of-rename-repeats-keys.md) |
 | 2 | fixed | [The promotion of a relay that has just returned takes minutes](returned-relay-promotes-for-minutes.md) |
@@ -1486,6 +1487,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | open | [`UPPER` in one statement misses what a table's formula made of Georgian](upper-misses-formula-across-subquery.md) |
 | 2 | fixed | [A view that wins a merge gets the loser's mode](winning-view-takes-losers-mode.md) |
 | 2 | fixed | [A write before GET_LOCK keeps the old position](write-before-lock-reads-stale.md) |
+| 2 | fixed | [A write that reads an only primary's damaged refs stops every database for good](write-to-damaged-refs-wedges-primary.md) |
 | 3 | open | [`ALTER TABLE` computes a formula over values for which a write is refused](alter-takes-formula-that-writes-refuse.md) |
 | 3 | fixed | [Amends of other branches fail a long transaction at a follower](amends-elsewhere-fail-long-transaction.md) |
 | 3 | open | [The lag misses its goal in a flood and after a region's outage](bad-days-miss-their-goals.md) |
