@@ -68,3 +68,17 @@ take a fifth longer. Such a merge takes 1.6 times as long, and a pick almost thr
 
 Testers timed two more, on a busy machine. A merge across an `ALTER` that 49fb151c made takes 0.3 to 0.6 s for each million rows, where it took 0.01 s. A pick across 1,500 commits
 of Dolt's takes 0.35 to 0.7 s, where it took 0.02 to 0.11 s.
+
+## The fixes after 10173b19
+
+[The headline's command](../docs/benchmark.md#real-edits) ran for 10173b19 and 271fc017 in turn, on a virtual machine with 32 cores. Its host grew busy in the fourth run, so only runs of like load compare.
+No run had a wrong answer or a failed statement.
+
+| In the order of the runs | 10173b19 | 271fc017 |
+|---|---|---|
+| Median lag, ms | 53, 53, 58 | 52, 59, 59 |
+| p99, ms | 95, 83, 151 | 79, 146, 141 |
+| CPU for a changeset at its origin, ms | 21, 21, 25 | 21, 27, 27 |
+| Seconds for which the cores waited for the host | 0, 12, 57 | 0, 63, 82 |
+
+At like load no difference shows. Only one run of the new code had a quiet host, so a cost of a few milliseconds would not have been seen.
